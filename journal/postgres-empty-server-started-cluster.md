@@ -14,4 +14,18 @@ reachable ones would repeat the fault while the real primary restarts.
 
 **Cost.** The first start of a cluster needs all listed hosts. Later starts take one more query.
 
-**Not covered.** If the URL has only empty servers, nothing tells a loss of all of them from a first start.
+## The URL has only empty servers
+
+**Fix.** Nodes that keep running dial the gateway several times a second, and their handshake has the cluster ID. Before it creates the
+schema, a gateway therefore reads handshakes for 1 s. After one with a cluster ID it creates nothing, and waits 30 s for a server with the
+schema. An archiver does not count, because the steps of a restore leave it running.
+
+**Test.** `TestNodePreventsNewClusterOnEmptyServer`.
+
+**Cost.** A first start takes 1 s longer. At an address that nodes of another cluster still dial, it needs
+`--postgres-accept-lost-commits` with that cluster's ID.
+
+**No fix is possible for the rest** while the first start needs no command. If no node kept running either, the gateway has the same flags,
+the same empty server and the same handshakes as at the documented first start, which must create the schema. A required
+`seqkv init` would end that, but break every installation script for the sake of a cluster that has lost all of its processes and its only
+address at once. `TestKnownIssueEmptyServerAtTheOnlyAddressStartsANewCluster` shows it.

@@ -1,35 +1,46 @@
 # PostgreSQL: losses that no gateway has witnessed (suspect-3)
 
-Found by a model's review of this journal. It has four parts. All are open.
+Found by a model's review of this journal. Its fourth part is in [restore-id-dated-ahead.md](restore-id-dated-ahead.md).
 
-## Lost IDs dated ahead: open
+## A lagging standby is promoted while no gateway keeps running
 
-**Symptom.** After `--postgres-accept-lost-commits` on an unmarked server, a lost commit whose ID was dated four minutes
-ahead was undecided, so it could get a second outcome.
+**Symptom.** A gateway started at version 1 after version 3 was acknowledged, and the nodes that had received version 3 used it.
 
-**Cause.** Only IDs up to the highest known time were expired.
+**Cause.** Only the memory of a gateway was compared with the new primary.
 
-**Failed attempt** (21c61f2). The restore time was at least `txn.MaxIDLead` after the end of the lost history, which is the time of the mark, or the
-present without one. A mark's own ID time does not suffice, because its gateway may have seen only some of the lost commits.
+**Fix.** Two more kinds of evidence go through the same check, which marks the server.
 
-That put cluster time 5 minutes ahead. An independent model-run test of the fix found that a key with an `expire_time` 4 minutes
-away then expired at once, which is worse, so it was reverted. Not tried: move only the bound for IDs, and let nodes date their
-IDs from that bound.
+- A view names a confirmed record. A node sends the newest one in each handshake, with the highest version of its verdicts, reads and
+  watches. The version covers the time since the last view, until the new history passes it. The record stays valid after that.
+- Each heartbeat stores that record in `gateway_addresses`. Gateways read it from the other hosts of the URL, at the start and every 5 s.
+  They also read how many entries the batches there have consumed, because the sequencer gets only confirmed entries.
 
-**Test.** `TestKnownIssueLostIDDatedAheadIsUndecided`.
+The end of another host's log is no evidence: after a correct failover the old primary has records that nobody confirmed. Nor are
+records without an outcome or a version, so that a node that only idled on a wrongly promoted server does not stop the right one.
 
-## A lagging standby is promoted while no gateway keeps running: open
+**Tests.** `TestNodeReportsLostCommitsToRestartedGateway`, `TestNodeShowsLossAfterItsVersionWasReused`, `TestStandbyShowsLostBatchAtStart`,
+`TestReturningPrimaryShowsLostEntries`, and for false alarms `TestUnconfirmedRecordsOfOldPrimaryAreNoLoss`.
 
-`TestKnownIssueLossIsUnnoticedWithoutRunningGateway` shows it on real servers: a gateway starts at version 1 after version 3
-was acknowledged.
+**Cost.** Three protocol fields and a column, which earlier releases ignore. One update per heartbeat, and one connection per other host
+every 5 s. A handshake waits for one round if the node is ahead of the gateway. A start takes 2 s longer if a host is silent or deposed.
 
-A stateless gateway cannot detect it. The promoted server has the same bytes as after a correct failover from a primary that
-died when the standby was cut off, and the gateway must serve in that case. Refusing every promotion without a witness would
-break that promise. Waiting for all standbys would let one stop the commits. Nodes that kept running know a version, but only as
-a number that the new history soon passes; that was not built.
+**No fix is possible for the rest.** If all processes have restarted and the other servers are gone or rebuilt, everything that is left has the same
+bytes as after a correct failover from a primary that died when the standby was cut off, and the gateway must serve then.
+`TestKnownIssueLossIsUnnoticedWithoutRunningGateway` shows it.
 
-## The old primary keeps a standby, or a tool reports a replay position: open
+## The old primary keeps a standby
 
-Neither was run. In the first, each side sees a primary with the standbys that it requires, as in a healthy cluster. In the
-second, the replication protocol has nothing else that tells the tool from a standby. Both are outside the conditions in
-docs/postgres.md.
+**Symptom.** With two primaries that both confirm commits, a gateway started on either.
+
+**Fix.** A starting gateway tries a confirmed commit on every other primary of its cluster, and does not start if one succeeds. If gateways
+already run on both, the evidence above marks a side once a gateway reaches the other host, or a node changes sides.
+
+**Test.** `TestGatewayDoesNotStartBesideSecondPrimary`.
+
+**No fix is possible** while nothing connects the sides. Each then sees a primary with its standbys and some silent hosts, as in a
+correct cluster with failed servers.
+
+## A tool in `synchronous_standby_names` reports a replay position
+
+The primary knows of a client only what that client sends. A proxy in front of a standby and a tool that imitates one send the same bytes,
+so no query can tell them apart. The effect is that every real standby may lag. Promoting one is the first case, and is detected in the same way.

@@ -45,6 +45,8 @@ const (
 // storeSettings is what every backend gets from 'seqkv store'.
 type storeSettings struct {
 	endpoint *wire.Endpoint
+	// listener is not served until the backend is open.
+	listener *net.TCPListener
 	// address is where other processes reach endpoint.
 	address                                        string
 	leaseDuration, outcomeRetention, feedRetention time.Duration
@@ -153,7 +155,7 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 			listener.Addr()); err != nil {
 			return err
 		}
-		settings.endpoint.Address = settings.address
+		settings.endpoint.Address, settings.listener = settings.address, listener.(*net.TCPListener)
 		if app.ownsProcess {
 			// The threads are governed during the shutdown too.
 			go platform.GovernProcs(context.WithoutCancel(command.Context()))

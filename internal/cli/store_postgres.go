@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/postgres"
 )
@@ -40,11 +41,18 @@ func addPostgresFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 		config.FeedRetention = settings.feedRetention
 		config.MemoryBytes, config.LeaseDuration, config.OutcomeRetention = settings.memoryBytes,
 			settings.leaseDuration, settings.outcomeRetention
+		config.FindClusterMember = func(ctx context.Context) *pb.Hello {
+			return settings.endpoint.FindClient(ctx, settings.listener, store.Service, func(peer *pb.Hello) bool {
+				// The steps of a restore do not stop the old cluster's archiver, which is named after its command.
+				return peer.ClusterId != "" && peer.ClusterId != config.AcceptLostCommits && peer.Name != "seqkv archive"
+			})
+		}
 		gateway, err := postgres.Open(ctx, config)
 		if err != nil {
 			return nil, err
 		}
 		settings.endpoint.SetClusterID(gateway.GetClusterID())
+		settings.endpoint.CheckHello = gateway.CheckHello
 		return gateway, nil
 	}
 }

@@ -157,6 +157,9 @@ func (n *Node) decideEntry(ctx context.Context, entry txn.Entry, wasDeferred *bo
 	if err != nil {
 		return nil, err.WithID(id)
 	}
+	if result.Outcome.Status == txn.StatusCommitted {
+		n.store.GetEndpoint().Confirmed.ObserveVersion(result.Outcome.Version)
+	}
 	return checkResult(result, entry.Hash())
 }
 

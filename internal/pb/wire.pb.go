@@ -76,7 +76,7 @@ func (x Candidate_Placement) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Candidate_Placement.Descriptor instead.
 func (Candidate_Placement) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{2, 0}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Update_Kind int32
@@ -140,7 +140,7 @@ func (x Update_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Update_Kind.Descriptor instead.
 func (Update_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{7, 0}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type SnapshotRequest_Kind int32
@@ -193,7 +193,7 @@ func (x SnapshotRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Kind.Descriptor instead.
 func (SnapshotRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{17, 0}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Hello is the first frame in each direction. Its fields are frozen.
@@ -210,9 +210,12 @@ type Hello struct {
 	// Release version of the sender's binary.
 	Build string `protobuf:"bytes,6,opt,name=build,proto3" json:"build,omitempty"`
 	// Advertised address of a store process. Earlier releases leave it empty.
-	Address       string `protobuf:"bytes,7,opt,name=address,proto3" json:"address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Address string `protobuf:"bytes,7,opt,name=address,proto3" json:"address,omitempty"`
+	// The newest View.confirmed_record and the highest version that the sender has received. Earlier releases send neither.
+	ConfirmedRecord  *ConfirmedRecord `protobuf:"bytes,20,opt,name=confirmed_record,json=confirmedRecord,proto3" json:"confirmed_record,omitempty"`
+	ConfirmedVersion uint64           `protobuf:"varint,21,opt,name=confirmed_version,json=confirmedVersion,proto3" json:"confirmed_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -294,6 +297,91 @@ func (x *Hello) GetAddress() string {
 	return ""
 }
 
+func (x *Hello) GetConfirmedRecord() *ConfirmedRecord {
+	if x != nil {
+		return x.ConfirmedRecord
+	}
+	return nil
+}
+
+func (x *Hello) GetConfirmedVersion() uint64 {
+	if x != nil {
+		return x.ConfirmedVersion
+	}
+	return 0
+}
+
+// ConfirmedRecord identifies a log record that PostgreSQL has confirmed. A primary that lacks it has lost commits.
+type ConfirmedRecord struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position int64                  `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Token    int64                  `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	// Identifies the run of the server that confirmed the record.
+	ServerStartTime int64 `protobuf:"varint,3,opt,name=server_start_time,json=serverStartTime,proto3" json:"server_start_time,omitempty"`
+	// State.version at the record.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmedRecord) Reset() {
+	*x = ConfirmedRecord{}
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmedRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmedRecord) ProtoMessage() {}
+
+func (x *ConfirmedRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmedRecord.ProtoReflect.Descriptor instead.
+func (*ConfirmedRecord) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ConfirmedRecord) GetPosition() int64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ConfirmedRecord) GetToken() int64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *ConfirmedRecord) GetServerStartTime() int64 {
+	if x != nil {
+		return x.ServerStartTime
+	}
+	return 0
+}
+
+func (x *ConfirmedRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Error is the body of an error frame. Its fields are frozen.
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -308,7 +396,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[1]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +408,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[1]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +421,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{1}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Error) GetCode() uint32 {
@@ -382,7 +470,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[2]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +482,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[2]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +495,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{2}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Candidate) GetOrigin() uint64 {
@@ -461,7 +549,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[3]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +561,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[3]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +574,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{3}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Slot) GetCandidate() *Candidate {
@@ -559,7 +647,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[4]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +659,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[4]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +672,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{4}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *State) GetEpoch() uint64 {
@@ -729,7 +817,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +829,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +842,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Recovery) GetSequence() uint64 {
@@ -803,7 +891,7 @@ type CommitClock struct {
 
 func (x *CommitClock) Reset() {
 	*x = CommitClock{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +903,7 @@ func (x *CommitClock) String() string {
 func (*CommitClock) ProtoMessage() {}
 
 func (x *CommitClock) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +916,7 @@ func (x *CommitClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitClock.ProtoReflect.Descriptor instead.
 func (*CommitClock) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{6}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitClock) GetTime() int64 {
@@ -887,7 +975,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +987,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1000,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{7}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Update) GetKind() Update_Kind {
@@ -987,13 +1075,15 @@ type View struct {
 	StorePenalties []uint32 `protobuf:"varint,10,rep,packed,name=store_penalties,json=storePenalties,proto3" json:"store_penalties,omitempty"`
 	// The microseconds up to time in which cluster time has not stepped forward. Earlier releases send zero.
 	SteadyDuration int64 `protobuf:"varint,160,opt,name=steady_duration,json=steadyDuration,proto3" json:"steady_duration,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The record with which a PostgreSQL gateway last confirmed an outcome or a version, if any.
+	ConfirmedRecord *ConfirmedRecord `protobuf:"bytes,170,opt,name=confirmed_record,json=confirmedRecord,proto3" json:"confirmed_record,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1095,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1108,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *View) GetState() *State {
@@ -1098,6 +1188,13 @@ func (x *View) GetSteadyDuration() int64 {
 	return 0
 }
 
+func (x *View) GetConfirmedRecord() *ConfirmedRecord {
+	if x != nil {
+		return x.ConfirmedRecord
+	}
+	return nil
+}
+
 // Span is the queue entries at positions [start, start+count) of one partition.
 type Span struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1112,7 +1209,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1221,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1234,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Span) GetPartition() uint32 {
@@ -1209,7 +1306,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1318,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1331,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Batch) GetEpoch() uint64 {
@@ -1383,7 +1480,7 @@ type AddExpiry struct {
 
 func (x *AddExpiry) Reset() {
 	*x = AddExpiry{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1492,7 @@ func (x *AddExpiry) String() string {
 func (*AddExpiry) ProtoMessage() {}
 
 func (x *AddExpiry) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1505,7 @@ func (x *AddExpiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddExpiry.ProtoReflect.Descriptor instead.
 func (*AddExpiry) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AddExpiry) GetVersion() uint64 {
@@ -1444,7 +1541,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1553,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1566,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Guard) GetIndex() uint64 {
@@ -1500,7 +1597,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1609,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1622,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1585,7 +1682,7 @@ type Dump struct {
 
 func (x *Dump) Reset() {
 	*x = Dump{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1694,7 @@ func (x *Dump) String() string {
 func (*Dump) ProtoMessage() {}
 
 func (x *Dump) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1707,7 @@ func (x *Dump) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dump.ProtoReflect.Descriptor instead.
 func (*Dump) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Dump) GetRows() []*Row {
@@ -1708,7 +1805,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1817,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1830,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{15}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Deletion) GetKey() []byte {
@@ -1765,7 +1862,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1874,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[16]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1887,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{16}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PageRequest) GetHasOutcomes() bool {
@@ -1828,7 +1925,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1937,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[17]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1950,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{17}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotRequest) GetKind() SnapshotRequest_Kind {
@@ -1887,7 +1984,7 @@ type SnapshotResult struct {
 
 func (x *SnapshotResult) Reset() {
 	*x = SnapshotResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1996,7 @@ func (x *SnapshotResult) String() string {
 func (*SnapshotResult) ProtoMessage() {}
 
 func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[18]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2009,7 @@ func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResult.ProtoReflect.Descriptor instead.
 func (*SnapshotResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{18}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotResult) GetId() uint64 {
@@ -1943,7 +2040,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2052,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[19]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2065,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{19}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DrainRequest) GetPartition() uint32 {
@@ -2023,7 +2120,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2132,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[20]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2145,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{20}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Chunk) GetPartition() uint32 {
@@ -2110,7 +2207,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2219,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[21]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2232,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{21}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FollowRequest) GetAfterSequence() uint64 {
@@ -2176,7 +2273,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2285,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2298,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{22}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadRequest) GetKeys() [][]byte {
@@ -2295,7 +2392,7 @@ type ScanRange struct {
 
 func (x *ScanRange) Reset() {
 	*x = ScanRange{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2404,7 @@ func (x *ScanRange) String() string {
 func (*ScanRange) ProtoMessage() {}
 
 func (x *ScanRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2417,7 @@ func (x *ScanRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRange.ProtoReflect.Descriptor instead.
 func (*ScanRange) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{23}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ScanRange) GetStart() []byte {
@@ -2369,7 +2466,7 @@ type ExpiryScan struct {
 
 func (x *ExpiryScan) Reset() {
 	*x = ExpiryScan{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2478,7 @@ func (x *ExpiryScan) String() string {
 func (*ExpiryScan) ProtoMessage() {}
 
 func (x *ExpiryScan) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2491,7 @@ func (x *ExpiryScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryScan.ProtoReflect.Descriptor instead.
 func (*ExpiryScan) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExpiryScan) GetStart() []byte {
@@ -2455,7 +2552,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2564,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2577,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{25}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadResult) GetError() *Error {
@@ -2571,7 +2668,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2680,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2693,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{26}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Member) GetName() string {
@@ -2689,7 +2786,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2798,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2811,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{27}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoreStatus) GetBackend() string {
@@ -2795,7 +2892,7 @@ type SequencerStatus struct {
 
 func (x *SequencerStatus) Reset() {
 	*x = SequencerStatus{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2904,7 @@ func (x *SequencerStatus) String() string {
 func (*SequencerStatus) ProtoMessage() {}
 
 func (x *SequencerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2917,7 @@ func (x *SequencerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus.ProtoReflect.Descriptor instead.
 func (*SequencerStatus) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{28}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SequencerStatus) GetVersions() []*SequencerStatus_Version {
@@ -2867,7 +2964,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2976,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +2989,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{29}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Announcement) GetOrigin() uint64 {
@@ -2938,7 +3035,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3047,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3060,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{30}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RelayReport) GetRelayId() uint64 {
@@ -2997,7 +3094,7 @@ type RelayState struct {
 
 func (x *RelayState) Reset() {
 	*x = RelayState{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3106,7 @@ func (x *RelayState) String() string {
 func (*RelayState) ProtoMessage() {}
 
 func (x *RelayState) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3119,7 @@ func (x *RelayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayState.ProtoReflect.Descriptor instead.
 func (*RelayState) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{31}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RelayState) GetIsLinked() bool {
@@ -3043,7 +3140,7 @@ type UpdateResult struct {
 
 func (x *UpdateResult) Reset() {
 	*x = UpdateResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3152,7 @@ func (x *UpdateResult) String() string {
 func (*UpdateResult) ProtoMessage() {}
 
 func (x *UpdateResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3165,7 @@ func (x *UpdateResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResult.ProtoReflect.Descriptor instead.
 func (*UpdateResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{32}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UpdateResult) GetState() *State {
@@ -3096,7 +3193,7 @@ type SequencerStatus_Version struct {
 
 func (x *SequencerStatus_Version) Reset() {
 	*x = SequencerStatus_Version{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3205,7 @@ func (x *SequencerStatus_Version) String() string {
 func (*SequencerStatus_Version) ProtoMessage() {}
 
 func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3218,7 @@ func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus_Version.ProtoReflect.Descriptor instead.
 func (*SequencerStatus_Version) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{28, 0}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *SequencerStatus_Version) GetBuild() string {
@@ -3155,7 +3252,7 @@ type SequencerStatus_HotKey struct {
 
 func (x *SequencerStatus_HotKey) Reset() {
 	*x = SequencerStatus_HotKey{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[34]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3264,7 @@ func (x *SequencerStatus_HotKey) String() string {
 func (*SequencerStatus_HotKey) ProtoMessage() {}
 
 func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[34]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3277,7 @@ func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus_HotKey.ProtoReflect.Descriptor instead.
 func (*SequencerStatus_HotKey) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{28, 1}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{29, 1}
 }
 
 func (x *SequencerStatus_HotKey) GetKey() []byte {
@@ -3201,7 +3298,7 @@ var File_seqkv_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18seqkv/wire/v1/wire.proto\x12\rseqkv.wire.v1\x1a\x11seqkv/v1/kv.proto\"\xc6\x01\n" +
+	"\x18seqkv/wire/v1/wire.proto\x12\rseqkv.wire.v1\x1a\x11seqkv/v1/kv.proto\"\xbe\x02\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -3212,7 +3309,14 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\aservice\x18\x04 \x01(\tR\aservice\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x14\n" +
 	"\x05build\x18\x06 \x01(\tR\x05build\x12\x18\n" +
-	"\aaddress\x18\a \x01(\tR\aaddress\"|\n" +
+	"\aaddress\x18\a \x01(\tR\aaddress\x12I\n" +
+	"\x10confirmed_record\x18\x14 \x01(\v2\x1e.seqkv.wire.v1.ConfirmedRecordR\x0fconfirmedRecord\x12+\n" +
+	"\x11confirmed_version\x18\x15 \x01(\x04R\x10confirmedVersion\"\x89\x01\n" +
+	"\x0fConfirmedRecord\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x03R\bposition\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x03R\x05token\x12*\n" +
+	"\x11server_start_time\x18\x03 \x01(\x03R\x0fserverStartTime\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"|\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
@@ -3283,7 +3387,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\vKIND_VACATE\x10\x04\x12\x11\n" +
 	"\rKIND_FINALIZE\x10\x05\x12\x16\n" +
 	"\x12KIND_BEGIN_RESTORE\x10\x06\x12\x16\n" +
-	"\x12KIND_ADVANCE_CLOCK\x10\a\"\xa4\x03\n" +
+	"\x12KIND_ADVANCE_CLOCK\x10\a\"\xf0\x03\n" +
 	"\x04View\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x12'\n" +
 	"\x0fstore_addresses\x18\x02 \x03(\tR\x0estoreAddresses\x12)\n" +
@@ -3298,7 +3402,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\rlog_addresses\x18\t \x03(\tR\flogAddresses\x12'\n" +
 	"\x0fstore_penalties\x18\n" +
 	" \x03(\rR\x0estorePenalties\x12(\n" +
-	"\x0fsteady_duration\x18\xa0\x01 \x01(\x03R\x0esteadyDuration\"\x84\x01\n" +
+	"\x0fsteady_duration\x18\xa0\x01 \x01(\x03R\x0esteadyDuration\x12J\n" +
+	"\x10confirmed_record\x18\xaa\x01 \x01(\v2\x1e.seqkv.wire.v1.ConfirmedRecordR\x0fconfirmedRecord\"\x84\x01\n" +
 	"\x04Span\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
@@ -3503,93 +3608,96 @@ func file_seqkv_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(Candidate_Placement)(0),        // 0: seqkv.wire.v1.Candidate.Placement
 	(Update_Kind)(0),                // 1: seqkv.wire.v1.Update.Kind
 	(SnapshotRequest_Kind)(0),       // 2: seqkv.wire.v1.SnapshotRequest.Kind
 	(*Hello)(nil),                   // 3: seqkv.wire.v1.Hello
-	(*Error)(nil),                   // 4: seqkv.wire.v1.Error
-	(*Candidate)(nil),               // 5: seqkv.wire.v1.Candidate
-	(*Slot)(nil),                    // 6: seqkv.wire.v1.Slot
-	(*State)(nil),                   // 7: seqkv.wire.v1.State
-	(*Recovery)(nil),                // 8: seqkv.wire.v1.Recovery
-	(*CommitClock)(nil),             // 9: seqkv.wire.v1.CommitClock
-	(*Update)(nil),                  // 10: seqkv.wire.v1.Update
-	(*View)(nil),                    // 11: seqkv.wire.v1.View
-	(*Span)(nil),                    // 12: seqkv.wire.v1.Span
-	(*Batch)(nil),                   // 13: seqkv.wire.v1.Batch
-	(*AddExpiry)(nil),               // 14: seqkv.wire.v1.AddExpiry
-	(*Guard)(nil),                   // 15: seqkv.wire.v1.Guard
-	(*Row)(nil),                     // 16: seqkv.wire.v1.Row
-	(*Dump)(nil),                    // 17: seqkv.wire.v1.Dump
-	(*Deletion)(nil),                // 18: seqkv.wire.v1.Deletion
-	(*PageRequest)(nil),             // 19: seqkv.wire.v1.PageRequest
-	(*SnapshotRequest)(nil),         // 20: seqkv.wire.v1.SnapshotRequest
-	(*SnapshotResult)(nil),          // 21: seqkv.wire.v1.SnapshotResult
-	(*DrainRequest)(nil),            // 22: seqkv.wire.v1.DrainRequest
-	(*Chunk)(nil),                   // 23: seqkv.wire.v1.Chunk
-	(*FollowRequest)(nil),           // 24: seqkv.wire.v1.FollowRequest
-	(*ReadRequest)(nil),             // 25: seqkv.wire.v1.ReadRequest
-	(*ScanRange)(nil),               // 26: seqkv.wire.v1.ScanRange
-	(*ExpiryScan)(nil),              // 27: seqkv.wire.v1.ExpiryScan
-	(*ReadResult)(nil),              // 28: seqkv.wire.v1.ReadResult
-	(*Member)(nil),                  // 29: seqkv.wire.v1.Member
-	(*StoreStatus)(nil),             // 30: seqkv.wire.v1.StoreStatus
-	(*SequencerStatus)(nil),         // 31: seqkv.wire.v1.SequencerStatus
-	(*Announcement)(nil),            // 32: seqkv.wire.v1.Announcement
-	(*RelayReport)(nil),             // 33: seqkv.wire.v1.RelayReport
-	(*RelayState)(nil),              // 34: seqkv.wire.v1.RelayState
-	(*UpdateResult)(nil),            // 35: seqkv.wire.v1.UpdateResult
-	(*SequencerStatus_Version)(nil), // 36: seqkv.wire.v1.SequencerStatus.Version
-	(*SequencerStatus_HotKey)(nil),  // 37: seqkv.wire.v1.SequencerStatus.HotKey
-	(*v1.Top_Stage)(nil),            // 38: seqkv.v1.Top.Stage
+	(*ConfirmedRecord)(nil),         // 4: seqkv.wire.v1.ConfirmedRecord
+	(*Error)(nil),                   // 5: seqkv.wire.v1.Error
+	(*Candidate)(nil),               // 6: seqkv.wire.v1.Candidate
+	(*Slot)(nil),                    // 7: seqkv.wire.v1.Slot
+	(*State)(nil),                   // 8: seqkv.wire.v1.State
+	(*Recovery)(nil),                // 9: seqkv.wire.v1.Recovery
+	(*CommitClock)(nil),             // 10: seqkv.wire.v1.CommitClock
+	(*Update)(nil),                  // 11: seqkv.wire.v1.Update
+	(*View)(nil),                    // 12: seqkv.wire.v1.View
+	(*Span)(nil),                    // 13: seqkv.wire.v1.Span
+	(*Batch)(nil),                   // 14: seqkv.wire.v1.Batch
+	(*AddExpiry)(nil),               // 15: seqkv.wire.v1.AddExpiry
+	(*Guard)(nil),                   // 16: seqkv.wire.v1.Guard
+	(*Row)(nil),                     // 17: seqkv.wire.v1.Row
+	(*Dump)(nil),                    // 18: seqkv.wire.v1.Dump
+	(*Deletion)(nil),                // 19: seqkv.wire.v1.Deletion
+	(*PageRequest)(nil),             // 20: seqkv.wire.v1.PageRequest
+	(*SnapshotRequest)(nil),         // 21: seqkv.wire.v1.SnapshotRequest
+	(*SnapshotResult)(nil),          // 22: seqkv.wire.v1.SnapshotResult
+	(*DrainRequest)(nil),            // 23: seqkv.wire.v1.DrainRequest
+	(*Chunk)(nil),                   // 24: seqkv.wire.v1.Chunk
+	(*FollowRequest)(nil),           // 25: seqkv.wire.v1.FollowRequest
+	(*ReadRequest)(nil),             // 26: seqkv.wire.v1.ReadRequest
+	(*ScanRange)(nil),               // 27: seqkv.wire.v1.ScanRange
+	(*ExpiryScan)(nil),              // 28: seqkv.wire.v1.ExpiryScan
+	(*ReadResult)(nil),              // 29: seqkv.wire.v1.ReadResult
+	(*Member)(nil),                  // 30: seqkv.wire.v1.Member
+	(*StoreStatus)(nil),             // 31: seqkv.wire.v1.StoreStatus
+	(*SequencerStatus)(nil),         // 32: seqkv.wire.v1.SequencerStatus
+	(*Announcement)(nil),            // 33: seqkv.wire.v1.Announcement
+	(*RelayReport)(nil),             // 34: seqkv.wire.v1.RelayReport
+	(*RelayState)(nil),              // 35: seqkv.wire.v1.RelayState
+	(*UpdateResult)(nil),            // 36: seqkv.wire.v1.UpdateResult
+	(*SequencerStatus_Version)(nil), // 37: seqkv.wire.v1.SequencerStatus.Version
+	(*SequencerStatus_HotKey)(nil),  // 38: seqkv.wire.v1.SequencerStatus.HotKey
+	(*v1.Top_Stage)(nil),            // 39: seqkv.v1.Top.Stage
 }
 var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
-	0,  // 0: seqkv.wire.v1.Candidate.placement:type_name -> seqkv.wire.v1.Candidate.Placement
-	5,  // 1: seqkv.wire.v1.Slot.candidate:type_name -> seqkv.wire.v1.Candidate
-	6,  // 2: seqkv.wire.v1.State.holder:type_name -> seqkv.wire.v1.Slot
-	6,  // 3: seqkv.wire.v1.State.standby:type_name -> seqkv.wire.v1.Slot
-	15, // 4: seqkv.wire.v1.State.committed_records:type_name -> seqkv.wire.v1.Guard
-	9,  // 5: seqkv.wire.v1.State.commit_clock:type_name -> seqkv.wire.v1.CommitClock
-	8,  // 6: seqkv.wire.v1.State.recovery:type_name -> seqkv.wire.v1.Recovery
-	8,  // 7: seqkv.wire.v1.Recovery.previous:type_name -> seqkv.wire.v1.Recovery
-	1,  // 8: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
-	5,  // 9: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
-	7,  // 10: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
-	15, // 11: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
-	12, // 12: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
-	17, // 13: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
-	15, // 14: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
-	14, // 15: seqkv.wire.v1.Batch.add_expiries:type_name -> seqkv.wire.v1.AddExpiry
-	9,  // 16: seqkv.wire.v1.Batch.commit_clock:type_name -> seqkv.wire.v1.CommitClock
-	16, // 17: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
-	18, // 18: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
-	2,  // 19: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
-	15, // 20: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
-	15, // 21: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
-	15, // 22: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
-	23, // 23: seqkv.wire.v1.Chunk.joined:type_name -> seqkv.wire.v1.Chunk
-	26, // 24: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
-	27, // 25: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
-	4,  // 26: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
-	16, // 27: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
-	7,  // 28: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
-	29, // 29: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
-	31, // 30: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
-	36, // 31: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	37, // 32: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	38, // 33: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
-	31, // 34: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
-	36, // 35: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	37, // 36: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	7,  // 37: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
-	4,  // 38: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	4,  // 0: seqkv.wire.v1.Hello.confirmed_record:type_name -> seqkv.wire.v1.ConfirmedRecord
+	0,  // 1: seqkv.wire.v1.Candidate.placement:type_name -> seqkv.wire.v1.Candidate.Placement
+	6,  // 2: seqkv.wire.v1.Slot.candidate:type_name -> seqkv.wire.v1.Candidate
+	7,  // 3: seqkv.wire.v1.State.holder:type_name -> seqkv.wire.v1.Slot
+	7,  // 4: seqkv.wire.v1.State.standby:type_name -> seqkv.wire.v1.Slot
+	16, // 5: seqkv.wire.v1.State.committed_records:type_name -> seqkv.wire.v1.Guard
+	10, // 6: seqkv.wire.v1.State.commit_clock:type_name -> seqkv.wire.v1.CommitClock
+	9,  // 7: seqkv.wire.v1.State.recovery:type_name -> seqkv.wire.v1.Recovery
+	9,  // 8: seqkv.wire.v1.Recovery.previous:type_name -> seqkv.wire.v1.Recovery
+	1,  // 9: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
+	6,  // 10: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
+	8,  // 11: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
+	4,  // 12: seqkv.wire.v1.View.confirmed_record:type_name -> seqkv.wire.v1.ConfirmedRecord
+	16, // 13: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
+	13, // 14: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
+	18, // 15: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
+	16, // 16: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
+	15, // 17: seqkv.wire.v1.Batch.add_expiries:type_name -> seqkv.wire.v1.AddExpiry
+	10, // 18: seqkv.wire.v1.Batch.commit_clock:type_name -> seqkv.wire.v1.CommitClock
+	17, // 19: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
+	19, // 20: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
+	2,  // 21: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
+	16, // 22: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
+	16, // 23: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
+	16, // 24: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
+	24, // 25: seqkv.wire.v1.Chunk.joined:type_name -> seqkv.wire.v1.Chunk
+	27, // 26: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
+	28, // 27: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
+	5,  // 28: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
+	17, // 29: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
+	8,  // 30: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
+	30, // 31: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
+	32, // 32: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
+	37, // 33: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	38, // 34: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	39, // 35: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
+	32, // 36: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
+	37, // 37: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	38, // 38: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	8,  // 39: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
+	5,  // 40: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_wire_proto_init() }
@@ -3597,14 +3705,14 @@ func file_seqkv_wire_v1_wire_proto_init() {
 	if File_seqkv_wire_v1_wire_proto != nil {
 		return
 	}
-	file_seqkv_wire_v1_wire_proto_msgTypes[22].OneofWrappers = []any{}
+	file_seqkv_wire_v1_wire_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_wire_v1_wire_proto_rawDesc), len(file_seqkv_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

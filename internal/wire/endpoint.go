@@ -50,6 +50,10 @@ type Endpoint struct {
 	ClientTLS, ServerTLS *tls.Config
 	// LaneActivity is shared by the windows of the process.
 	LaneActivity lane.Activity
+	// CheckHello, if set, gets the handshake of each accepted connection. An error refuses the connection.
+	CheckHello func(*pb.Hello) error
+	// Confirmed is sent in handshakes.
+	Confirmed Confirmed
 
 	clusterID      atomic.Pointer[string]
 	storeNames     atomic.Pointer[map[string]string]
@@ -92,6 +96,7 @@ func (e *Endpoint) newHello(service string) *pb.Hello {
 	return &pb.Hello{
 		ClusterId: e.GetClusterID(), MinVersion: max(MinVersion, e.clusterVersion.Load()), MaxVersion: MaxVersion,
 		Service: service, Name: e.Name, Build: buildinfo.GetVersion(), Address: e.Address,
+		ConfirmedRecord: e.Confirmed.record.Load(), ConfirmedVersion: e.Confirmed.version.Load(),
 	}
 }
 
@@ -247,6 +252,11 @@ func (e *Endpoint) acceptHello(conn *Conn) (func(*Conn), error) {
 	conn.service, conn.large.activity = conn.Peer.Service, &e.LaneActivity
 	if err := e.authorizeService(conn); err != nil {
 		return nil, err
+	}
+	if e.CheckHello != nil {
+		if err := e.CheckHello(conn.Peer); err != nil {
+			return nil, err
+		}
 	}
 	handler, ok := e.handlers.Load(conn.service)
 	if !ok {

@@ -196,6 +196,8 @@ func (c *Client) sendHeartbeat(ctx context.Context, l *link) (*pb.View, error) {
 func (c *Client) observeView(view *pb.View) {
 	c.viewMutex.Lock()
 	defer c.viewMutex.Unlock()
+	c.config.Endpoint.Confirmed.ObserveRecord(view.ConfirmedRecord)
+	c.config.Endpoint.Confirmed.ObserveVersion(view.State.GetVersion())
 	previous := c.view.Load()
 	if view.State.GetUpdateCount() < previous.State.GetUpdateCount() {
 		view.State = previous.State

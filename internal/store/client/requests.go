@@ -152,6 +152,9 @@ func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRes
 				if lastErr == nil && !isLarge && request.MaxBytes <= lane.MaxSmallBytes {
 					c.readLatency.Observe(time.Since(start))
 				}
+				if err == nil {
+					c.config.Endpoint.Confirmed.ObserveVersion(result.Version)
+				}
 				return result, err
 			}
 			lastErr, retry = err, c.RequestRetry(sent)

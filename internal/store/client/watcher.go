@@ -78,6 +78,7 @@ func (w *watcher) addEvent(encoded []byte) error {
 		w.queue, w.queuedBytes = append(w.queue, bytes.Clone(encoded)), w.queuedBytes+int64(len(encoded))
 	}
 	w.version, w.hasProgress = version, isMark
+	w.client.config.Endpoint.Confirmed.ObserveVersion(version)
 	wakeup.Notify(w.changed)
 	return nil
 }

@@ -13,6 +13,10 @@ const addressTableStatement = `DO $$ BEGIN
 		EXECUTE format('ALTER TABLE gateway_addresses OWNER TO %s',
 			(SELECT relowner::regrole FROM pg_class WHERE oid = 'control'::regclass));
 	END IF;
+	IF NOT EXISTS (SELECT FROM pg_attribute
+		WHERE attrelid = to_regclass('gateway_addresses') AND attname = 'confirmed_record') THEN
+		ALTER TABLE gateway_addresses ADD confirmed_record bytea;
+	END IF;
 END $$;`
 
 const (

@@ -4,7 +4,7 @@
 // asynchronous transactions (append.go, update.go). A round reads the new records and commits
 // synchronously, in one round trip (round.go). Nothing is acknowledged, drained, followed or read
 // before the standbys have flushed a round that saw it (confirm.go). A server that lacks a confirmed
-// record is marked, and no gateway uses it until an operator accepts the loss (loss.go).
+// record is marked, and no gateway uses it until an operator accepts the loss (loss.go, evidence.go).
 //
 // A batch is committed once its record is in the log. Every gateway expands the batches into an
 // in-memory overlay (overlay.go). One gateway writes batches older than txn.SnapshotAge to the rows
@@ -27,6 +27,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/flow"
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -64,6 +65,9 @@ type Config struct {
 	// AcceptLostCommits is a cluster ID. If the schema has that ID, Open gives up the commits that the
 	// database has lost, and continues as a new cluster. Otherwise it has no effect.
 	AcceptLostCommits string
+	// FindClusterMember, if set, returns the handshake of a process that dials this gateway before ctx ends and
+	// already belongs to a cluster, or nil. Open then creates no schema.
+	FindClusterMember func(ctx context.Context) *pb.Hello
 	// WallClock defaults to time.Now. It sets cluster time only if no other gateway is running.
 	WallClock func() time.Time
 
@@ -117,6 +121,8 @@ type Gateway struct {
 	// logReadSlots has an element for each fetch of old log records.
 	logReadSlots chan struct{}
 	backupCount  atomic.Int32
+	// evidenceSlot has an element while verifyEvidence has a connection.
+	evidenceSlot chan struct{}
 	// feedCount counts the open change feeds. readLogBytes is the size of all records that rounds have read.
 	feedCount    atomic.Int32
 	readLogBytes atomic.Int64
@@ -131,6 +137,12 @@ type Gateway struct {
 	membership atomic.Pointer[membership]
 	// newestConfirmed is head, or a later record that Update has confirmed.
 	newestConfirmed atomic.Pointer[confirmedRecord]
+	// lastDecision is the last head with which an outcome or a version was confirmed, or nil.
+	lastDecision atomic.Pointer[pb.ConfirmedRecord]
+	// serverRuns are those of the last server that had newestConfirmed.
+	serverRuns atomic.Pointer[[]serverRun]
+	// clusterMember is the first result of Config.FindClusterMember that was not nil.
+	clusterMember *pb.Hello
 	// Each of these has the result of the last attempt.
 	roundError, appendError, heartbeatError, flushError lastError
 	isShuttingDown                                      atomic.Bool
@@ -174,7 +186,7 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 		rounds:     roundRequests{barrier: newBarrier(), wake: make(chan struct{}, 1)},
 		fetchQueue: make(chan *fetchJob, maxQueuedFetches), leaseSession: make(chan *session, 1),
 		heartbeatRequested: make(chan struct{}, 1), maintenanceSession: make(chan *session, 1),
-		logReadSlots: make(chan struct{}, maxConcurrentLogReads),
+		logReadSlots: make(chan struct{}, maxConcurrentLogReads), evidenceSlot: make(chan struct{}, 1),
 	}
 	if err := g.retryInitialize(ctx); err != nil {
 		return nil, err
@@ -186,7 +198,7 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 	g.appendError.set(errNoAppend)
 	for _, run := range []func(){
 		g.runRounds, g.runEntryAppender, g.runBatchAppender, g.runListener, g.runApplier, g.runKeyOrderer,
-		g.runHeartbeats, g.runFlusher, g.runLogCleaner, g.runTableUpgrade,
+		g.runHeartbeats, g.runFlusher, g.runLogCleaner, g.runTableUpgrade, g.runHostComparison,
 	} {
 		g.goroutines.Go(run)
 	}
@@ -223,7 +235,7 @@ func (g *Gateway) initialize(ctx context.Context, s *session, hostIndex int) (er
 	}
 	ctx, cancel := context.WithTimeout(ctx, openTimeout/2)
 	defer cancel()
-	if err := s.checkOtherHosts(ctx); err != nil {
+	if err := g.checkSchemaCreation(ctx, s); err != nil {
 		return err
 	}
 	if err := s.checkServer(ctx); err != nil {
@@ -240,13 +252,18 @@ func (g *Gateway) initialize(ctx context.Context, s *session, hostIndex int) (er
 			return err
 		}
 	}
+	if err := g.compareHostsAtStart(ctx, s); err != nil {
+		return err
+	}
 	g.database.setPrimary(s.server)
 	var head *logRecord
 	var flushed checkpoint
+	var runs []serverRun
 	if err := s.runConfirmed(ctx, roundTimeout, func(batch *pgx.Batch) {
 		queueCheckpointQuery(batch, &flushed)
 		queueHeadQuery(batch, &head)
 		batch.Queue(registerRunStatement)
+		batch.Queue(serverRunsQuery).QueryRow(scanInto(&runs))
 	}); hasErrorClass(err, lostCommitsCode) {
 		// Only a confirmation shows that this server is the primary, and not a deposed one.
 		return g.describeLoss(s.runConfirmed(ctx, roundTimeout, func(*pgx.Batch) {}))
@@ -255,6 +272,7 @@ func (g *Gateway) initialize(ctx context.Context, s *session, hostIndex int) (er
 	}
 	g.noteConfirmed(s, head)
 	g.head.Store(head)
+	g.serverRuns.Store(&runs)
 	g.replica.Store(newReplica(flushed.state))
 	g.clock.Observe(head.time)
 	return g.startClock(ctx, s)

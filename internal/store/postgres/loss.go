@@ -47,12 +47,20 @@ func (g *Gateway) noteConfirmed(s *session, record *logRecord) {
 
 // checkLog returns nil if the server of s, a new connection, has every record that this gateway has
 // confirmed. Otherwise it marks the server.
+func (g *Gateway) checkLog(ctx context.Context, s *session) error {
+	runs, err := g.checkRecord(ctx, s, g.newestConfirmed.Load())
+	if err == nil {
+		g.serverRuns.Store(&runs)
+	}
+	return err
+}
+
+// checkRecord returns the runs of the server of s if its log continues known. Otherwise it marks the server.
 //
 // It marks before any confirmation, because a promoted server may have no standby yet and a restart
 // of the gateway would erase the evidence. That is right for a deposed primary too: it must not
 // serve either, and it cannot confirm the mark.
-func (g *Gateway) checkLog(ctx context.Context, s *session) error {
-	known := g.newestConfirmed.Load()
+func (g *Gateway) checkRecord(ctx context.Context, s *session, known *confirmedRecord) ([]serverRun, error) {
 	var head, first *logRecord
 	batch := &pgx.Batch{}
 	queueHeadQuery(batch, &head)
@@ -64,18 +72,19 @@ func (g *Gateway) checkLog(ctx context.Context, s *session) error {
 	})
 	// The list is read after the records, so it has every run that wrote one of them.
 	var runs []serverRun
-	batch.Queue(serverRunsQuery).QueryRow(scanInto(&runs))
 	batch.Queue(registerRunStatement)
+	batch.Queue(serverRunsQuery).QueryRow(scanInto(&runs))
 	// Unlike send, this keeps the connection after an error.
 	err := s.connection.SendBatch(ctx, batch).Close()
-	if err == nil && first != nil && !first.isBehind(known.logRecord) && !head.isBehind(known.logRecord) &&
-		(first.position == known.position || known.isContinuedBy(runs)) {
-		return nil
+	hasPosition := known.position == 0 || (first != nil && !first.isBehind(known.logRecord) &&
+		(first.position == known.position || known.isContinuedBy(runs)))
+	if err == nil && hasPosition && !head.isBehind(known.logRecord) {
+		return runs, nil
 	}
 	if err != nil && !hasErrorClass(err, lostCommitsCode) {
-		return err
+		return nil, err
 	}
-	return g.describeLoss(s.commitConfirmed(ctx, func(batch *pgx.Batch) {
+	return nil, g.describeLoss(s.commitConfirmed(ctx, func(batch *pgx.Batch) {
 		batch.Queue(`SELECT pg_advisory_xact_lock(hashtext($1))`, s.database.getSchemaLockName())
 		batch.Queue(`SELECT set_config('seqkv.cluster_id', $1, true), set_config('seqkv.gateway', $2, true),
 			set_config('seqkv.version', $3, true), set_config('seqkv.time', $4, true)`,

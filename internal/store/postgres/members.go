@@ -112,6 +112,7 @@ func (g *Gateway) runHeartbeats() {
 	// If this fails, the row expires.
 	_ = s.runConfirmed(context.Background(), heartbeatInterval, func(batch *pgx.Batch) {
 		batch.Queue(`DELETE FROM members WHERE name = $1`, g.config.Name)
+		g.queueLastDecision(batch)
 	})
 }
 
@@ -133,6 +134,7 @@ func (g *Gateway) sendHeartbeat(s *session) error {
 		if g.membership.Load().startTime.IsZero() {
 			g.queueAddressRecord(batch)
 		}
+		g.queueLastDecision(batch)
 		batch.Queue(selectAddressesQuery).QueryRow(scanInto(&next.recordedAddresses))
 		batch.Queue(`SELECT cluster_time, member FROM members ORDER BY name`).Query(func(rows pgx.Rows) error {
 			var heartbeatTime int64
@@ -184,6 +186,7 @@ func (g *Gateway) Watch(ctx context.Context, emit func(*pb.View)) {
 			State: g.head.Load().state, StoreAddresses: g.membership.Load().addresses, LeaderAddresses: []string{""},
 			LeaseDuration:    g.config.LeaseDuration.Microseconds(),
 			OutcomeRetention: g.config.OutcomeRetention.Microseconds(),
+			ConfirmedRecord:  g.lastDecision.Load(),
 		})
 		select {
 		case <-changed:

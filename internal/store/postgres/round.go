@@ -181,8 +181,9 @@ func (g *Gateway) publishRecords(s *session, current *replica, head *logRecord, 
 	g.database.setPrimary(s.server)
 	g.clock.Observe(head.time)
 	g.noteConfirmed(s, head)
-	if previous := g.head.Swap(head).state; previous.UpdateCount != head.state.UpdateCount ||
-		previous.Restoring != head.state.Restoring {
+	previous := g.head.Swap(head).state
+	g.noteDecision(s, previous, head)
+	if previous.UpdateCount != head.state.UpdateCount || previous.Restoring != head.state.Restoring {
 		g.viewChanged.broadcast()
 	}
 	for _, record := range records {

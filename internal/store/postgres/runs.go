@@ -21,7 +21,8 @@ type serverRun struct {
 	Position int64 `json:"position"`
 }
 
-// confirmedRecord is a record and the start time of the server that confirmed it.
+// confirmedRecord is a record and the start time of the server that confirmed it. With position 0, it only
+// has lower bounds of the counters.
 type confirmedRecord struct {
 	*logRecord
 	serverStartTime int64

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"text/template"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/jackc/pgx/v5"
@@ -18,6 +19,8 @@ import (
 const (
 	schemaVersion    = 1
 	minServerVersion = 150000
+	// memberSearchDuration covers several of the attempts that a node without a store makes to connect.
+	memberSearchDuration = time.Second
 )
 
 //go:embed schema.sql
@@ -85,9 +88,9 @@ func (s *session) changeSchema(ctx context.Context, change func(pgx.Tx) error) e
 // hasTablesQuery reports whether the schema $1 has the tables of a cluster.
 const hasTablesQuery = `SELECT EXISTS (SELECT FROM pg_tables WHERE schemaname = $1 AND tablename = 'control')`
 
-// checkOtherHosts returns nil if the server of s has the cluster's tables, or if every other host has shown that it
-// lacks them too. A server that has lost its disk must not start a second cluster.
-func (s *session) checkOtherHosts(ctx context.Context) error {
+// checkSchemaCreation returns nil if the server of s has the cluster's tables, or if every other host has shown that it
+// lacks them too and no process expects a cluster here. A server that has lost its disk must not start a second cluster.
+func (g *Gateway) checkSchemaCreation(ctx context.Context, s *session) error {
 	d := s.database
 	var hasTables bool
 	if err := s.connection.QueryRow(ctx, hasTablesQuery, d.schema).Scan(&hasTables); err != nil || hasTables {
@@ -102,6 +105,17 @@ func (s *session) checkOtherHosts(ctx context.Context) error {
 			return fmt.Errorf("schema %q is absent, and is created only if all hosts of the URL answer and lack it; "+
 				"host %s, port %d: %s", d.schema, host.Host, host.Port, err.Error())
 		}
+	}
+	if g.clusterMember == nil && g.config.FindClusterMember != nil {
+		searchContext, cancel := context.WithTimeout(ctx, memberSearchDuration)
+		defer cancel()
+		g.clusterMember = g.config.FindClusterMember(searchContext)
+	}
+	// The error is not final, because another gateway may just have created the schema, or the address may move.
+	if member := g.clusterMember; member != nil {
+		return fmt.Errorf("schema %q is absent, but process %q expects cluster %q at this gateway; make the URL lead "+
+			"to a server that has the schema, or start a new cluster: stop the processes of the old one and restart "+
+			"the gateway, or pass --postgres-accept-lost-commits %[3]q", d.schema, member.Name, member.ClusterId)
 	}
 	return nil
 }
