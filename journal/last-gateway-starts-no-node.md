@@ -7,7 +7,7 @@ Found by an independent model-run test of the [fix of data-10](client-used-anoth
 **Cause.** An address that does not answer counted only for a cluster that lists it as a member. A gateway's row in `members`
 is deleted when it stops, or 10 minutes after a crash.
 
-**Fix.** A gateway records its address in the table `gateway_addresses`, which keeps the last 64. The store status has them in a
+**Fix.** A gateway records its address in [a comment](postgres-upgrade-stopped-subscribers.md), which keeps the last 64. The store status has them in a
 field of their own, which only the selection of the cluster reads. Keeping the rows of `members` was rejected: they would
 block `finalize` and make the status unhealthy, also on gateways of earlier releases.
 

@@ -12,7 +12,7 @@ Found by a model's review of this journal. Its fourth part is in [restore-id-dat
 
 - A view names a confirmed record. A node sends the newest one in each handshake, with the highest version of its verdicts, reads and
   watches. The version covers the time since the last view, until the new history passes it. The record stays valid after that.
-- Each heartbeat stores that record in `gateway_addresses`. Gateways read it from the other hosts of the URL, at the start and every 5 s.
+- Each heartbeat stores that record's position in a sequence. Gateways read it from the other hosts of the URL, at the start and every 5 s.
   They also read how many entries the batches there have consumed, because the sequencer gets only confirmed entries.
 
 The end of another host's log is no evidence: after a correct failover the old primary has records that nobody confirmed. Nor are
@@ -21,7 +21,7 @@ records without an outcome or a version, so that a node that only idled on a wro
 **Tests.** `TestNodeReportsLostCommitsToRestartedGateway`, `TestNodeShowsLossAfterItsVersionWasReused`, `TestStandbyShowsLostBatchAtStart`,
 `TestReturningPrimaryShowsLostEntries`, and for false alarms `TestUnconfirmedRecordsOfOldPrimaryAreNoLoss`.
 
-**Cost.** Three protocol fields and a column, which earlier releases ignore. One update per heartbeat, and one connection per other host
+**Cost.** Three protocol fields and a sequence, which earlier releases ignore. One statement per heartbeat, and one connection per other host
 every 5 s. A handshake waits for one round if the node is ahead of the gateway. A start takes 2 s longer if a host is silent or deposed.
 
 **No fix is possible for the rest.** If all processes have restarted and the other servers are gone or rebuilt, everything that is left has the same

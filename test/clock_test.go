@@ -270,7 +270,7 @@ func TestExpiryClockRunsOnWhileAnyStoreDoes(t *testing.T) {
 func TestReturnOfStoreWithLaterClusterTimeExpiresNothingEarly(t *testing.T) {
 	t.Parallel()
 	const outageDuration = 4 * time.Second
-	for _, layout := range []string{"sharded"} {
+	for _, layout := range []string{"sharded", "postgres"} {
 		t.Run(layout, func(t *testing.T) {
 			t.Parallel()
 			cluster, _ := layouts[layout](t)

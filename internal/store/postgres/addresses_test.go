@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,9 +15,10 @@ func TestStatusListsAddressOfStoppedGateway(t *testing.T) {
 	stopped := openGateway(t, config, "stopped")
 	require.NoError(t, stopped.refreshMembership(t.Context()))
 	require.NoError(t, stopped.Close())
-	require.NoError(t, servers.GetPrimary().Query(t.Context(), fmt.Sprintf(
-		"INSERT INTO %s.gateway_addresses SELECT 'old:' || port, port FROM generate_series(1, %d) port",
-		config.Schema, maxRecordedAddresses)))
+	execute(t, servers.GetPrimary(), `SET search_path = %s; DO $$ BEGIN
+		EXECUTE format('COMMENT ON FUNCTION advance_head IS %%L',
+			(SELECT jsonb_agg('old:' || port) FROM generate_series(1, %d) port) || (%s));
+		END $$`, config.Schema, maxRecordedAddresses-1, selectAddressesQuery)
 
 	running := openGateway(t, config, "running")
 	require.NoError(t, running.refreshMembership(t.Context()))

@@ -31,13 +31,9 @@ func (g *Gateway) noteDecision(s *session, previous *pb.State, head *logRecord) 
 	}
 }
 
-// queueLastDecision stores lastDecision. The log itself does not show which of its records were confirmed.
-func (g *Gateway) queueLastDecision(batch *pgx.Batch) {
-	if record := g.lastDecision.Load(); record != nil {
-		batch.Queue(`UPDATE gateway_addresses SET confirmed_record = $2
-			WHERE address = $1 AND confirmed_record IS DISTINCT FROM $2`, g.config.Address, marshal(record))
-	}
-}
+// storeDecisionQuery stores the position of lastDecision, because the log does not show which records were confirmed.
+// That must be loaded before the session selects its server, so that a deposed primary gets none of its successor.
+const storeDecisionQuery = `SELECT setval('confirmed_position', $1) FROM confirmed_position WHERE last_value < $1`
 
 // convertRecord accepts nil, for which every log is sufficient.
 func convertRecord(record *pb.ConfirmedRecord) *confirmedRecord {
@@ -154,16 +150,8 @@ func (g *Gateway) readOtherHosts(ctx context.Context, current server, triesCommi
 // readEvidence returns the records of which the server of s shows that they were confirmed. A query that fails, as on
 // a marked server or in the schema of an earlier release, contributes none.
 func (s *session) readEvidence(ctx context.Context) (records []*confirmedRecord) {
-	var stored [][]byte
-	_ = s.connection.QueryRow(ctx, `SELECT ARRAY(SELECT confirmed_record FROM gateway_addresses)`).Scan(&stored)
-	var newest *pb.ConfirmedRecord
-	for _, encoded := range stored {
-		if record := (&pb.ConfirmedRecord{}); record.UnmarshalVT(encoded) == nil && record.Position > newest.GetPosition() {
-			newest = record
-		}
-	}
-	if newest != nil {
-		records = append(records, convertRecord(newest))
+	if known := s.readLastDecision(ctx); known != nil {
+		records = append(records, known)
 	}
 	// A batch may be unconfirmed, but the sequencer gets only confirmed entries.
 	if head, err := scanRecord(s.connection.QueryRow(ctx, `SELECT * FROM get_head()`)); err == nil {
@@ -171,6 +159,30 @@ func (s *session) readEvidence(ctx context.Context) (records []*confirmedRecord)
 		records = append(records, &confirmedRecord{logRecord: consumed})
 	}
 	return records
+}
+
+// readLastDecision returns the record at confirmed_position, or nil. It has no token if it has left the log.
+func (s *session) readLastDecision(ctx context.Context) (known *confirmedRecord) {
+	var position int64
+	var runs []serverRun
+	// The list is read after the position, so it has the run that wrote the record.
+	if s.connection.QueryRow(ctx, `SELECT last_value FROM confirmed_position`).Scan(&position) != nil ||
+		s.connection.QueryRow(ctx, serverRunsQuery).Scan(&runs) != nil {
+		return nil
+	}
+	record, err := scanRecord(s.connection.QueryRow(ctx, `SELECT * FROM read_log($1, 0)`, position-1))
+	if err != nil {
+		return nil
+	}
+	if record.position != position {
+		record = &logRecord{position: position, state: &pb.State{}}
+	}
+	for _, run := range runs {
+		if run.Position < position {
+			known = &confirmedRecord{record, run.StartTime}
+		}
+	}
+	return known
 }
 
 // compareHostsAtStart returns an error if another host has confirmed what the server of s lacks, or still can.

@@ -68,7 +68,7 @@ func TestReturningPrimaryShowsLostEntries(t *testing.T) {
 		f.Apply(f.NewWinner(storetest.Put("key", "lost")))
 		// The gateways may crash before their next heartbeat.
 		f.closeGateways()
-		execute(t, old, "UPDATE %s.gateway_addresses SET confirmed_record = NULL", f.config.Schema)
+		execute(t, old, "SELECT setval('%s.confirmed_position', 0)", f.config.Schema)
 	})
 	gateway := openGateway(t, f.config, "restarted")
 	require.NoError(t, old.Start(t.Context()))

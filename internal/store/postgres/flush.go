@@ -42,16 +42,6 @@ const deleteRangeQuery = `WITH deleted AS (
 		DELETE FROM rows WHERE key = ANY(ARRAY(SELECT key FROM rows WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3)) RETURNING key)
 	SELECT (SELECT count(*) FROM deleted), (SELECT key FROM deleted ORDER BY key DESC LIMIT 1)`
 
-// outcomeFloorStatement creates what passes flusher.outcomeFloor to the next owner. It is a sequence for the same
-// reason as feed_marker. Earlier releases do not refer to it. Gateways may log in as different members of its owner.
-const outcomeFloorStatement = `DO $$ BEGIN
-	IF to_regclass('outcome_floor') IS NULL THEN
-		CREATE SEQUENCE outcome_floor MINVALUE 0;
-		EXECUTE format('ALTER SEQUENCE outcome_floor OWNER TO %s',
-			(SELECT relowner::regrole FROM pg_class WHERE oid = 'control'::regclass));
-	END IF;
-END $$;`
-
 // deleteOutcomesQuery deletes up to $3 rows from time $1 to before $2, and returns the time from which to continue.
 const deleteOutcomesQuery = `WITH deleted AS (
 		DELETE FROM outcomes WHERE ctid = ANY(ARRAY(

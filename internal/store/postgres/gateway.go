@@ -274,6 +274,7 @@ func (g *Gateway) initialize(ctx context.Context, s *session, hostIndex int) (er
 	g.head.Store(head)
 	g.serverRuns.Store(&runs)
 	g.replica.Store(newReplica(flushed.state))
+	g.clock.ObservePosition(clustertime.GetPosition(head.state))
 	g.clock.Observe(head.time)
 	return g.startClock(ctx, s)
 }

@@ -28,9 +28,9 @@ var markLossStatement string
 const unmarkLossStatements = `DROP TABLE lost_commits; DROP FUNCTION get_head();
 	ALTER FUNCTION get_head_before_loss() RENAME TO get_head`
 
-// isBehind reports whether r cannot be known or one of its successors.
+// isBehind reports whether r cannot be known or one of its successors. Token 0 of known matches any.
 func (r *logRecord) isBehind(known *logRecord) bool {
-	return r.position < known.position || (r.position == known.position && r.token != known.token) ||
+	return r.position < known.position || (r.position == known.position && known.token != 0 && r.token != known.token) ||
 		r.entryCount < known.entryCount || r.state.UpdateCount < known.state.UpdateCount ||
 		r.state.Sequence < known.state.Sequence || r.state.Version < known.state.Version
 }
@@ -77,7 +77,7 @@ func (g *Gateway) checkRecord(ctx context.Context, s *session, known *confirmedR
 	// Unlike send, this keeps the connection after an error.
 	err := s.connection.SendBatch(ctx, batch).Close()
 	hasPosition := known.position == 0 || (first != nil && !first.isBehind(known.logRecord) &&
-		(first.position == known.position || known.isContinuedBy(runs)))
+		((first.position == known.position && first.token == known.token) || known.isContinuedBy(runs)))
 	if err == nil && hasPosition && !head.isBehind(known.logRecord) {
 		return runs, nil
 	}

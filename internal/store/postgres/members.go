@@ -36,7 +36,7 @@ type membership struct {
 	startTime time.Time
 	// members are sorted by name.
 	members []*pb.Member
-	// recordedAddresses are the rows of gateway_addresses.
+	// recordedAddresses are the result of selectAddressesQuery.
 	recordedAddresses []string
 	// addresses are those of the members that are ready.
 	addresses  []string
@@ -109,16 +109,18 @@ func (g *Gateway) runHeartbeats() {
 		case <-time.After(heartbeatInterval):
 		}
 	}
+	decision := g.lastDecision.Load()
 	// If this fails, the row expires.
 	_ = s.runConfirmed(context.Background(), heartbeatInterval, func(batch *pgx.Batch) {
 		batch.Queue(`DELETE FROM members WHERE name = $1`, g.config.Name)
-		g.queueLastDecision(batch)
+		batch.Queue(storeDecisionQuery, decision.GetPosition())
 	})
 }
 
 func (g *Gateway) sendHeartbeat(s *session) error {
 	next := &membership{startTime: time.Now()}
 	var times []int64
+	decision := g.lastDecision.Load()
 	err := s.runConfirmed(g.ctx, roundTimeout, func(batch *pgx.Batch) {
 		batch.Queue(
 			`INSERT INTO members VALUES ($1, $2, $3) ON CONFLICT (name) DO UPDATE SET cluster_time = $2, member = $3`,
@@ -134,7 +136,7 @@ func (g *Gateway) sendHeartbeat(s *session) error {
 		if g.membership.Load().startTime.IsZero() {
 			g.queueAddressRecord(batch)
 		}
-		g.queueLastDecision(batch)
+		batch.Queue(storeDecisionQuery, decision.GetPosition())
 		batch.Queue(selectAddressesQuery).QueryRow(scanInto(&next.recordedAddresses))
 		batch.Queue(`SELECT cluster_time, member FROM members ORDER BY name`).Query(func(rows pgx.Rows) error {
 			var heartbeatTime int64

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -179,6 +180,7 @@ func (g *Gateway) reconnect(s *session, hostIndex int) error {
 // publishRecords adds the result of a confirmed round.
 func (g *Gateway) publishRecords(s *session, current *replica, head *logRecord, records []*logRecord) error {
 	g.database.setPrimary(s.server)
+	g.clock.ObservePosition(clustertime.GetPosition(head.state))
 	g.clock.Observe(head.time)
 	g.noteConfirmed(s, head)
 	previous := g.head.Swap(head).state

@@ -47,3 +47,17 @@ func TestAddedSequenceBelongsToTheOwnerOfTheTables(t *testing.T) {
 		"SELECT sequenceowner::text FROM pg_sequences WHERE sequencename = 'outcome_floor'", &owner))
 	require.Equal(t, "game", owner)
 }
+
+// A write to a new table stops the subscribers of a publication of all tables.
+func TestSchemaHasOnlyTheTablesOfTheThirdRelease(t *testing.T) {
+	t.Parallel()
+	servers := pgtest.StartCluster(t)
+	config := newConfig(servers)
+	waitForReady(t, openGateway(t, config, "gateway"))
+	var tables []string
+	require.NoError(t, servers.GetPrimary().Query(t.Context(),
+		fmt.Sprintf("SELECT array_agg(tablename::text) FROM pg_tables WHERE schemaname = '%s'", config.Schema), &tables))
+	require.ElementsMatch(t, []string{
+		"checkpoint", "control", "expiries", "log_0", "log_1", "log_2", "log_3", "log_tables", "members", "outcomes", "rows",
+	}, tables)
+}
