@@ -45,3 +45,13 @@ func TestExportedLinesCanBeImported(t *testing.T) {
 	require.Contains(t, message, "--skip-lines 2")
 	require.Equal(t, expected, target.runProgram(os.Args[0], "export").stdout)
 }
+
+func TestImportedIdempotencyKeyPreventsSecondCommit(t *testing.T) {
+	source := newRunner(t, "SEQKV_ENDPOINT="+seqkvtest.StartCluster(t).Endpoint)
+	target := newRunner(t, "SEQKV_ENDPOINT="+seqkvtest.StartCluster(t).Endpoint)
+	payout := []string{"add", "gold", "50", "--idempotency-key", "order/1"}
+	source.requireExit(0, payout...)
+	target.withStdin(source.runProgram(os.Args[0], "export").stdout).requireExit(0, "import")
+	target.requireExit(0, payout...)
+	require.Equal(t, "50", target.runProgram(os.Args[0], "get", "--raw", "gold").stdout)
+}

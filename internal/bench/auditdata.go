@@ -50,8 +50,9 @@ func (d *AuditData) addCommit(version uint64, tag uint32) {
 // merge adds the audit data of another part of the same run.
 func (d *AuditData) merge(other *AuditData) error {
 	if d.StartVersion != other.StartVersion || d.EndVersion != other.EndVersion {
-		return fmt.Errorf("the parts saw different states: versions %d to %d, and %d to %d",
-			d.StartVersion, d.EndVersion, other.StartVersion, other.EndVersion)
+		return fmt.Errorf("the parts saw different states: versions %d to %d, and %d to %d; "+
+			"a part may have ended more than %s late",
+			d.StartVersion, d.EndVersion, other.StartVersion, other.EndVersion, stepGap)
 	}
 	d.CommitCount += other.CommitCount
 	d.VersionDigest += other.VersionDigest
