@@ -38,7 +38,8 @@ var standbyCountPattern = regexp.MustCompile(`^\s*(?i:(?:any|first)\s+)?(\d+)\s*
 // earlier timeline cannot follow this one, but stays connected and reports its position in that timeline.
 //
 // Every role sees which senders run a base backup or use its temporary slot. The two connections of a base
-// backup have the same application_name.
+// backup have the same application_name. Every role also sees the default name of a standby, and its
+// hot_standby_feedback.
 const durabilityQuery = `SELECT current_setting('fsync'), current_setting('full_page_writes'),
 		current_setting('synchronous_standby_names'), sender.*
 	FROM (SELECT) AS settings LEFT JOIN (
@@ -51,20 +52,23 @@ const durabilityQuery = `SELECT current_setting('fsync'), current_setting('full_
 				WHERE backup.application_name = a.application_name AND backup.pid = ANY(ARRAY(
 					SELECT pid FROM pg_stat_progress_basebackup UNION ALL
 					SELECT active_pid FROM pg_get_replication_slots()
-					WHERE temporary AND starts_with(slot_name, 'pg_basebackup_')))) END
+					WHERE temporary AND starts_with(slot_name, 'pg_basebackup_')))) END,
+			w.state IS NOT NULL OR a.application_name = 'walreceiver' OR a.backend_xmin IS NOT NULL OR EXISTS (
+				SELECT FROM pg_get_replication_slots() AS slot WHERE active_pid = w.pid AND slot.xmin IS NOT NULL)
 		FROM pg_stat_get_wal_senders() AS w, pg_stat_get_activity(w.pid) AS a WHERE a.datid IS NULL
 	) AS sender ON true`
 
 // walReceiver is a client of physical replication.
 type walReceiver struct {
-	// isHidden says that the role lacks pg_read_all_stats, without which only isStandby is set, and
-	// means that the client may be a standby.
+	// isHidden says that the role lacks pg_read_all_stats, without which only isStandby and isCertain are set.
 	isHidden  bool
 	syncState string
 	priority  int
 	flushLSN  int64
 	// isStandby is false for a program that stores WAL without replaying it, such as pg_receivewal.
 	isStandby bool
+	// isCertain says that isStandby is more than a guess.
+	isCertain bool
 }
 
 // durability is the state of the server on which a confirmed commit depends.
@@ -78,10 +82,10 @@ func (d *durability) queueQuery(batch *pgx.Batch) {
 		d.receivers = d.receivers[:0]
 		for rows.Next() {
 			var r walReceiver
-			destinations := []any{&d.fsync, &d.fullPageWrites, &d.standbyNames, nil, nil, nil, nil, nil}
+			destinations := []any{&d.fsync, &d.fullPageWrites, &d.standbyNames, nil, nil, nil, nil, nil, nil}
 			hasReceiver := rows.RawValues()[3] != nil
 			if hasReceiver {
-				copy(destinations[3:], []any{&r.isHidden, &r.syncState, &r.priority, &r.flushLSN, &r.isStandby})
+				copy(destinations[3:], []any{&r.isHidden, &r.syncState, &r.priority, &r.flushLSN, &r.isStandby, &r.isCertain})
 			}
 			if err := rows.Scan(destinations...); err != nil {
 				return err
@@ -139,7 +143,8 @@ func (d *database) checkDurability(state *durability) error {
 	}
 	hasStandby := slices.ContainsFunc(state.receivers, func(r walReceiver) bool { return r.isStandby })
 	isHidden := slices.ContainsFunc(state.receivers, func(r walReceiver) bool { return r.isHidden })
-	if state.standbyNames != "" || (hasStandby && !isHidden) {
+	if state.standbyNames != "" ||
+		slices.ContainsFunc(state.receivers, func(r walReceiver) bool { return r.isStandby && r.isCertain }) {
 		d.requiresStandby.Store(true)
 	}
 	switch {

@@ -96,12 +96,6 @@ func TestAsynchronousStandbyAttachedLaterIsRefused(t *testing.T) {
 			require.ErrorContains(t, enqueueQuery(d.Backends[0]), standbySetting)
 			waitForNotReady(t, d.Backends[0], standbySetting)
 
-			if !isPrivileged {
-				// Only the privilege tells the standby from a backup tool.
-				_, err := Open(t.Context(), config)
-				require.ErrorContains(t, err, standbySetting)
-				execute(t, primary, "GRANT pg_read_all_stats TO game")
-			}
 			// The standby can be promoted while it is disconnected, so a restart must not forget it.
 			waitForCondition(t, primary, fmt.Sprintf("SELECT requires_standby FROM %s.control", config.Schema))
 			standby.Kill()
