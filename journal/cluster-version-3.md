@@ -39,7 +39,6 @@ been restarted last, and the logs end 72 ms after it became ready with the new b
   before it refuses because of a store.
 
 `TestStatusHasVersionOfReconnectedPeer` and `TestFinalizationWaitsForStatusOfRestartedStore` fail without these changes.
-A PostgreSQL gateway's view can still miss a rollback for one such interval.
 
 ## The PostgreSQL upgrade test
 

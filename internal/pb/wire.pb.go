@@ -2660,6 +2660,8 @@ type Member struct {
 	HasFeed bool `protobuf:"varint,80,opt,name=has_feed,json=hasFeed,proto3" json:"has_feed,omitempty"`
 	// Median duration of the gateway's last heartbeats, in microseconds. Zero if unknown.
 	HeartbeatLatency int64 `protobuf:"varint,81,opt,name=heartbeat_latency,json=heartbeatLatency,proto3" json:"heartbeat_latency,omitempty"`
+	// Rows that the gateway has removed for range deletes. It shows the progress of a long flush.
+	DeletedRowCount uint64 `protobuf:"varint,82,opt,name=deleted_row_count,json=deletedRowCount,proto3" json:"deleted_row_count,omitempty"`
 	// The gateway's View.steady_duration.
 	SteadyDuration int64 `protobuf:"varint,160,opt,name=steady_duration,json=steadyDuration,proto3" json:"steady_duration,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2755,6 +2757,13 @@ func (x *Member) GetHasFeed() bool {
 func (x *Member) GetHeartbeatLatency() int64 {
 	if x != nil {
 		return x.HeartbeatLatency
+	}
+	return 0
+}
+
+func (x *Member) GetDeletedRowCount() uint64 {
+	if x != nil {
+		return x.DeletedRowCount
 	}
 	return 0
 }
@@ -3537,7 +3546,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\boutcomes\x18\a \x03(\fR\boutcomes\x12%\n" +
 	"\x0eexpiry_entries\x18\x1e \x03(\fR\rexpiryEntries\x12\x1d\n" +
 	"\n" +
-	"expiry_end\x18\x1f \x01(\fR\texpiryEnd\"\xa7\x02\n" +
+	"expiry_end\x18\x1f \x01(\fR\texpiryEnd\"\xd3\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3548,7 +3557,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\vmax_version\x18\a \x01(\rR\n" +
 	"maxVersion\x12\x19\n" +
 	"\bhas_feed\x18P \x01(\bR\ahasFeed\x12+\n" +
-	"\x11heartbeat_latency\x18Q \x01(\x03R\x10heartbeatLatency\x12(\n" +
+	"\x11heartbeat_latency\x18Q \x01(\x03R\x10heartbeatLatency\x12*\n" +
+	"\x11deleted_row_count\x18R \x01(\x04R\x0fdeletedRowCount\x12(\n" +
 	"\x0fsteady_duration\x18\xa0\x01 \x01(\x03R\x0esteadyDuration\"\xe3\x02\n" +
 	"\vStoreStatus\x12\x18\n" +
 	"\abackend\x18\x01 \x01(\tR\abackend\x12\x1d\n" +

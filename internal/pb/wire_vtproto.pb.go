@@ -833,6 +833,7 @@ func (m *Member) CloneVT() *Member {
 	r.MaxVersion = m.MaxVersion
 	r.HasFeed = m.HasFeed
 	r.HeartbeatLatency = m.HeartbeatLatency
+	r.DeletedRowCount = m.DeletedRowCount
 	r.SteadyDuration = m.SteadyDuration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2179,6 +2180,9 @@ func (this *Member) EqualVT(that *Member) bool {
 		return false
 	}
 	if this.HeartbeatLatency != that.HeartbeatLatency {
+		return false
+	}
+	if this.DeletedRowCount != that.DeletedRowCount {
 		return false
 	}
 	if this.SteadyDuration != that.SteadyDuration {
@@ -4678,6 +4682,13 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.DeletedRowCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedRowCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.HeartbeatLatency != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeartbeatLatency))
 		i--
@@ -6171,6 +6182,9 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.HeartbeatLatency != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeartbeatLatency))
+	}
+	if m.DeletedRowCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletedRowCount))
 	}
 	if m.SteadyDuration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyDuration))
@@ -12315,6 +12329,25 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeartbeatLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedRowCount", wireType)
+			}
+			m.DeletedRowCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedRowCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19486,6 +19519,25 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeartbeatLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedRowCount", wireType)
+			}
+			m.DeletedRowCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedRowCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

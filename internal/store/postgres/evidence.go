@@ -166,7 +166,7 @@ func (s *session) readLastDecision(ctx context.Context) (known *confirmedRecord)
 	var position int64
 	var runs []serverRun
 	// The list is read after the position, so it has the run that wrote the record.
-	if s.connection.QueryRow(ctx, `SELECT last_value FROM confirmed_position`).Scan(&position) != nil ||
+	if s.connection.QueryRow(ctx, `SELECT last_value FROM confirmed_position`).Scan(&position) != nil || position == 0 ||
 		s.connection.QueryRow(ctx, serverRunsQuery).Scan(&runs) != nil {
 		return nil
 	}

@@ -219,12 +219,14 @@ func (f *flusher) deleteRanges(ctx context.Context, due *segment) error {
 	for len(ranges) > 0 {
 		current := ranges[:min(len(ranges), maxFlushRows)]
 		ranges = ranges[len(current):]
+		deletedCount := 0
 		if err := f.runFenced(ctx, f.sessions[0], func(batch *pgx.Batch) {
 			limit := maxDeleteRows / len(current)
 			for _, keyRange := range current {
 				batch.Queue(deleteRangeQuery, keyRange.Start, keyRange.End, limit).QueryRow(func(row pgx.Row) error {
 					var count int
 					err := row.Scan(&count, &keyRange.Start)
+					deletedCount += count
 					if count == limit {
 						ranges = append(ranges, keyRange)
 					}
@@ -234,6 +236,7 @@ func (f *flusher) deleteRanges(ctx context.Context, due *segment) error {
 		}); err != nil {
 			return err
 		}
+		f.gateway.deletedRowCount.Add(uint64(deletedCount))
 	}
 	return nil
 }

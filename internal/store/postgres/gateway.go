@@ -128,6 +128,8 @@ type Gateway struct {
 	readLogBytes atomic.Int64
 	// heartbeatLatency is this gateway's pb.Member.HeartbeatLatency.
 	heartbeatLatency atomic.Int64
+	// deletedRowCount is its pb.Member.DeletedRowCount.
+	deletedRowCount atomic.Uint64
 	// releasedPosition is the last record that an erasure has taken from the change feeds.
 	releasedPosition atomic.Int64
 
@@ -257,10 +259,8 @@ func (g *Gateway) initialize(ctx context.Context, s *session, hostIndex int) (er
 	}
 	g.database.setPrimary(s.server)
 	var head *logRecord
-	var flushed checkpoint
 	var runs []serverRun
 	if err := s.runConfirmed(ctx, roundTimeout, func(batch *pgx.Batch) {
-		queueCheckpointQuery(batch, &flushed)
 		queueHeadQuery(batch, &head)
 		batch.Queue(registerRunStatement)
 		batch.Queue(serverRunsQuery).QueryRow(scanInto(&runs))
@@ -270,10 +270,14 @@ func (g *Gateway) initialize(ctx context.Context, s *session, hostIndex int) (er
 	} else if err != nil {
 		return err
 	}
+	current, err := s.loadReplica(ctx)
+	if err != nil {
+		return err
+	}
 	g.noteConfirmed(s, head)
 	g.head.Store(head)
 	g.serverRuns.Store(&runs)
-	g.replica.Store(newReplica(flushed.state))
+	g.replica.Store(current)
 	g.clock.ObservePosition(clustertime.GetPosition(head.state))
 	g.clock.Observe(head.time)
 	return g.startClock(ctx, s)

@@ -64,12 +64,14 @@ func (g *Gateway) checkRecord(ctx context.Context, s *session, known *confirmedR
 	var head, first *logRecord
 	batch := &pgx.Batch{}
 	queueHeadQuery(batch, &head)
-	batch.Queue(`SELECT * FROM read_log($1, 0)`, known.position-1).Query(func(rows pgx.Rows) (err error) {
-		if rows.Next() {
-			first, err = scanRecord(rows)
-		}
-		return err
-	})
+	if known.position != 0 {
+		batch.Queue(`SELECT * FROM read_log($1, 0)`, known.position-1).Query(func(rows pgx.Rows) (err error) {
+			if rows.Next() {
+				first, err = scanRecord(rows)
+			}
+			return err
+		})
+	}
 	// The list is read after the records, so it has every run that wrote one of them.
 	var runs []serverRun
 	batch.Queue(registerRunStatement)

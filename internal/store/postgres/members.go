@@ -41,7 +41,7 @@ type membership struct {
 	// addresses are those of the members that are ready.
 	addresses  []string
 	checkpoint checkpoint
-	// checkpointTime is when a heartbeat first read the sequence number of checkpoint.
+	// checkpointTime is when a heartbeat last saw progress of the flush.
 	checkpointTime           time.Time
 	standbyNames, autovacuum string
 }
@@ -54,14 +54,19 @@ func (m *membership) needsOwner(name string) bool {
 		}))
 }
 
-// getLatency returns the heartbeat latency of the gateway called name, or 0 if it is unknown.
-func (m *membership) getLatency(name string) time.Duration {
+// getMember returns the gateway called name, or nil.
+func (m *membership) getMember(name string) *pb.Member {
 	for _, member := range m.members {
 		if member.Name == name {
-			return time.Duration(member.HeartbeatLatency) * time.Microsecond
+			return member
 		}
 	}
-	return 0
+	return nil
+}
+
+// getLatency returns the heartbeat latency of the gateway called name, or 0 if it is unknown.
+func (m *membership) getLatency(name string) time.Duration {
+	return time.Duration(m.getMember(name).GetHeartbeatLatency()) * time.Microsecond
 }
 
 // isOwnerSlowerThan compares the owner of the checkpoint with the gateway called name. A slow server affects both.
@@ -76,7 +81,7 @@ func (g *Gateway) newMember(health string) *pb.Member {
 		HasFeed:  g.feedCount.Load() > 0,
 		Sequence: g.replica.Load().overlay.getApplied().Sequence, Build: buildinfo.GetVersion(),
 		MaxVersion: wire.MaxVersion, SteadyDuration: g.clock.Read().Steady.Microseconds(),
-		HeartbeatLatency: g.heartbeatLatency.Load(),
+		HeartbeatLatency: g.heartbeatLatency.Load(), DeletedRowCount: g.deletedRowCount.Load(),
 	}
 }
 
@@ -165,7 +170,9 @@ func (g *Gateway) sendHeartbeat(s *session) error {
 	}
 	previous := g.membership.Load()
 	next.checkpointTime = next.startTime
-	if previous.checkpoint.state != nil && previous.checkpoint.state.Sequence == next.checkpoint.state.Sequence {
+	owner := next.checkpoint.owner
+	if previous.checkpoint.state != nil && previous.checkpoint.state.Sequence == next.checkpoint.state.Sequence &&
+		previous.getMember(owner).GetDeletedRowCount() >= next.getMember(owner).GetDeletedRowCount() {
 		next.checkpointTime = previous.checkpointTime
 	}
 	g.membership.Store(next)
@@ -218,6 +225,7 @@ func (g *Gateway) GetStatus(ctx context.Context) *pb.StoreStatus {
 		txn.ErrUnavailable.Withf("PostgreSQL confirmed no commit within %s", heartbeatInterval))
 	defer cancel()
 	err := g.refreshMembership(ctx)
+	isStale := err != nil
 	if err == nil {
 		_, err = g.waitForBarrier(ctx)
 	}
@@ -225,6 +233,13 @@ func (g *Gateway) GetStatus(ctx context.Context) *pb.StoreStatus {
 	status := &pb.StoreStatus{
 		Backend: "postgres", ClusterId: g.clusterID, Leader: known.checkpoint.owner, State: g.head.Load().state,
 		QueueDepth: g.getQueueDepth(), Members: slices.Clone(known.members), GatewayAddresses: known.recordedAddresses,
+	}
+	if isStale {
+		// A gateway may have been rolled back since, so a finalization must not rely on these versions.
+		for index, member := range status.Members {
+			status.Members[index] = member.CloneVT()
+			status.Members[index].MaxVersion = 0
+		}
 	}
 	if index := slices.IndexFunc(status.Members, func(member *pb.Member) bool {
 		return member.Name == g.config.Name

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -36,6 +38,34 @@ func newReplica(flushed *pb.State) *replica {
 	r := &replica{entryStart: store.GetCursor(flushed, 0), batchStart: flushed.Sequence + 1}
 	r.overlay.reset(flushed)
 	return r
+}
+
+// replayPositionQuery bisects the log for the last position before the head whose record is deleted or has nothing
+// after batch $1 and entry $2. A scan would visit all deleted records that an old snapshot retains.
+const replayPositionQuery = `WITH RECURSIVE bounds (low, high) AS (
+		SELECT 0::bigint, log_position FROM get_head()
+	UNION ALL
+		SELECT CASE WHEN is_needed THEN low ELSE middle END, CASE WHEN is_needed THEN middle ELSE high END
+		FROM bounds, LATERAL (SELECT (low + high) / 2 AS middle) AS step, LATERAL (SELECT count(*) > 0 AS is_needed FROM (
+			SELECT sequence, entry_count FROM log_0 WHERE log_position = middle UNION ALL
+			SELECT sequence, entry_count FROM log_1 WHERE log_position = middle UNION ALL
+			SELECT sequence, entry_count FROM log_2 WHERE log_position = middle UNION ALL
+			SELECT sequence, entry_count FROM log_3 WHERE log_position = middle
+		) AS log WHERE sequence > $1 OR entry_count > $2) AS probe
+		WHERE low + 1 < high)
+	SELECT max(low) FROM bounds`
+
+// loadReplica returns a replica at the checkpoint, which skips the records that are kept only for change feeds.
+func (s *session) loadReplica(ctx context.Context) (*replica, error) {
+	var flushed checkpoint
+	err := s.runConfirmed(ctx, roundTimeout, func(batch *pgx.Batch) { queueCheckpointQuery(batch, &flushed) })
+	if err != nil {
+		return nil, err
+	}
+	r := newReplica(flushed.state)
+	return r, s.runConfirmed(ctx, roundTimeout, func(batch *pgx.Batch) {
+		batch.Queue(replayPositionQuery, flushed.state.Sequence, r.entryStart).QueryRow(scanInto(&r.position))
+	})
 }
 
 func (r *replica) getRetainedBytes() int64 { return r.logBytes.Load() + r.overlay.byteCount.Load() }

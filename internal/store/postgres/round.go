@@ -194,12 +194,12 @@ func (g *Gateway) publishRecords(s *session, current *replica, head *logRecord, 
 	hasEntries, hasBatches, err := current.addRecords(records)
 	if errors.Is(err, txn.ErrTruncated) {
 		slog.Warn("gateway fell behind the log and restarts from the checkpoint", "error", err)
-		var flushed checkpoint
-		if err = s.runConfirmed(g.ctx, roundTimeout, func(batch *pgx.Batch) {
-			queueCheckpointQuery(batch, &flushed)
-		}); err == nil {
-			current, hasEntries = newReplica(flushed.state), true
+		var loaded *replica
+		if loaded, err = s.loadReplica(g.ctx); err == nil {
+			current, hasEntries = loaded, true
 			g.replica.Store(current)
+			// No round will read the skipped records.
+			g.unconfirmed.failAll(errReplaying)
 		}
 	}
 	if current.position < head.position {
