@@ -61,10 +61,10 @@ func (d *caseDatabase) Read(ctx context.Context, request txn.ReadRequest) (*txn.
 	return d.DB.Read(ctx, request)
 }
 
-func (l library) runCase(t *testing.T, name string) (output []byte) {
+func (l library) runCase(t *testing.T, name string) {
 	database := &caseDatabase{DB: seqkvtest.StartCluster(t).DB}
 	database.beforeCommit, database.endBeforeCommit = context.WithCancel(t.Context())
-	return l.runProgram(t, serve(t, l, security.Policy{}, database), "case", name)
+	l.runProgram(t, serve(t, l, security.Policy{}, database), "case", name)
 }
 
 // TestCases runs the cases of drivers/cases.cpp and drivers/Cases.cs, which a plan cannot express. Each has its own
@@ -73,6 +73,11 @@ func TestCases(t *testing.T) {
 	t.Parallel()
 	for name, libraryNames := range map[string][]string{
 		"commit-after-watch":    {"cpp", "csharp"},
+		"other-client-after-watch": {"cpp", "csharp"},
+		"watch-without-node": {"cpp", "csharp"},
+		"watch-in-callback": {"cpp"},
+		"watch-without-free-pool-thread": {"csharp"},
+		"callback-exception": {"cpp"},
 		"no-free-descriptor":    {"cpp", "csharp"},
 		"unlimited-retries":     {"cpp", "csharp"},
 		"silent-first-address":  {"cpp", "csharp"},

@@ -17,20 +17,6 @@ import (
 	"github.com/seqkv/seqkv/seqkvtest"
 )
 
-func TestKnownIssueWatchMissesOtherClientBeforeFirstMark(t *testing.T) {
-	t.Parallel()
-	forEachLibrary(t, func(t *testing.T, tested library) {
-		if tested.name != "cpp" {
-			t.Skip("the driver does not have this case")
-		}
-		var symptom error
-		if output := tested.runCase(t, "other-client-after-watch"); len(output) > 0 {
-			symptom = errors.New(string(output))
-		}
-		knownissue.ExpectFailure(t, "data-13", symptom)
-	})
-}
-
 // lostSnapshotDatabase creates the first snapshot, but answers with txn.ErrUnavailable.
 type lostSnapshotDatabase struct {
 	*seqkv.DB

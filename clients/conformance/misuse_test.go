@@ -72,7 +72,7 @@ func TestLateReplyDoesNotAnswerAnotherRequest(t *testing.T) {
 }
 
 // runProgram runs the library's driver or interpreter with arguments against the node at address. It must succeed.
-func (l library) runProgram(t *testing.T, address string, arguments ...string) (output []byte) {
+func (l library) runProgram(t *testing.T, address string, arguments ...string) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	command := exec.CommandContext(ctx, l.command[0], arguments...)
@@ -80,7 +80,6 @@ func (l library) runProgram(t *testing.T, address string, arguments ...string) (
 	command.WaitDelay = time.Second
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	return output
 }
 
 // TestMisuse runs the tests that only one language can express: a fork, an interrupted call, an abandoned snapshot,

@@ -13,7 +13,10 @@ static class Cases
 
     public static Task RunCaseAsync(string name) => name switch
     {
-        "commit-after-watch" => TestCommitAfterWatchAsync(),
+        "commit-after-watch" => TestCommitAfterWatchAsync(client),
+        "other-client-after-watch" => TestOtherClientAfterWatchAsync(),
+        "watch-without-node" => TestWatchWithoutNodeAsync(),
+        "watch-without-free-pool-thread" => TestWatchWithoutFreePoolThreadAsync(),
         "no-free-descriptor" => TestNoFreeDescriptorAsync(),
         "unlimited-retries" => IncrementAsync(client, "conflict", new() { RetryTimeout = Timeout.InfiniteTimeSpan }),
         "silent-first-address" => TestSilentFirstAddressAsync(),
@@ -27,9 +30,9 @@ static class Cases
             return Task.CompletedTask;
         }, options);
 
-    private static async Task TestCommitAfterWatchAsync()
+    private static async Task TestCommitAfterWatchAsync(Client watching)
     {
-        IAsyncEnumerable<WatchEvent> events = client.WatchAsync(new());
+        IAsyncEnumerable<WatchEvent> events = watching.WatchAsync(new());
         long version = (await IncrementAsync(client, "mail")).Version;
         await foreach (WatchEvent next in events)
         {
@@ -37,6 +40,38 @@ static class Cases
             Require(next.Changes.Count == 1, "the commit that followed WatchAsync");
             return;
         }
+    }
+
+    // The silent first endpoint delays every request of the watching client by at least 500 ms.
+    private static async Task TestOtherClientAfterWatchAsync()
+    {
+        using var silent = new TcpListener(IPAddress.Loopback, 0);
+        silent.Start();
+        using var watching = new Client($"{silent.LocalEndpoint}", endpoint);
+        await TestCommitAfterWatchAsync(watching);
+    }
+
+    // A watch that started after the outage could miss the commits of clients that reach a node.
+    private static async Task TestWatchWithoutNodeAsync()
+    {
+        using var refusing = new Socket(AddressFamily.InterNetwork, SocketType.Stream, ProtocolType.Tcp);
+        refusing.Bind(new IPEndPoint(IPAddress.Loopback, 0));
+        using var watching = new Client($"{refusing.LocalEndPoint}");
+        await RequireThrowsAsync<SeqkvException>(() => WaitForFirstMarkAsync(watching));
+    }
+
+    private static Task TestWatchWithoutFreePoolThreadAsync()
+    {
+        StartPoolThreads();
+        IncrementAsync(client, "mail").Wait();
+        return Task.WhenAll(Enumerable.Range(0, 4 * Environment.ProcessorCount)
+            .Select(_ => Task.Run(() => WaitForFirstMarkAsync(client))));
+    }
+
+    private static async Task WaitForFirstMarkAsync(Client watching)
+    {
+        await using IAsyncEnumerator<WatchEvent> events = watching.WatchAsync(new()).GetAsyncEnumerator();
+        Require(await events.MoveNextAsync() && events.Current.Changes.Count == 0, "a first mark");
     }
 
     [DllImport("libc")]

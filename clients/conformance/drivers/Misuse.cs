@@ -31,7 +31,7 @@ static class Misuse
         if (!condition) throw new InvalidDataException("expected " + expected);
     }
 
-    private static async Task RequireThrowsAsync<TException>(Func<Task> action) where TException : Exception
+    public static async Task RequireThrowsAsync<TException>(Func<Task> action) where TException : Exception
     {
         try
         {

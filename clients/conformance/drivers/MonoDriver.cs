@@ -1,4 +1,4 @@
-// A driver for Mono, which lacks System.Text.Json. It answers each plan with one add and one read of a long snapshot.
+// A driver for Mono, which lacks System.Text.Json. It answers each plan with an add, a long snapshot and a watch.
 using System;
 using System.Security.Cryptography.X509Certificates;
 using System.Text.RegularExpressions;
@@ -21,6 +21,7 @@ while (Console.ReadLine() is string line)
         });
         await using Snapshot snapshot = await client.OpenSnapshotAsync();
         await foreach (Item item in snapshot.ScanAllAsync(new())) _ = long.Parse(item.Text);
+        await foreach (WatchEvent mark in client.WatchAsync(new())) break;
     }
     catch (SeqkvException error)
     {

@@ -43,7 +43,61 @@ void TestCommitAfterWatch(const ClientOptions& options) {
 }
 
 void TestOtherClientAfterWatch(const ClientOptions& options) {
-  if (!IsCommitAfterWatchDelivered(options, true)) std::cout << "the watch has missed the commit";
+  Require(IsCommitAfterWatchDelivered(options, true), "the other client's commit that followed Watch");
+}
+
+// Passes an on_error that throws to start_call, and returns the reason that it gets.
+std::string WaitForError(const std::function<void(Client::ErrorCallback)>& start_call) {
+  auto promise = std::make_shared<std::promise<std::string>>();
+  start_call([promise](const seqkv::Error& error) {
+    promise->set_value(error.reason);
+    throw std::runtime_error("on_error failed");
+  });
+  return promise->get_future().get();
+}
+
+// A watch that started after the outage could miss the commits of clients that reach a node.
+void TestWatchWithoutNode(ClientOptions options) {
+  options.endpoints = {kFirstAddress + options.endpoints[0].substr(options.endpoints[0].rfind(':'))};
+  Client client(options);
+  Require(WaitForError([&](auto on_error) { client.Watch({}, nullptr, on_error); }) == "UNAVAILABLE", "UNAVAILABLE");
+}
+
+void TestWatchInCallback(const ClientOptions& options) {
+  std::promise<std::int64_t> promise;
+  Client client(options), other_client(options);
+  auto on_event = [&promise](const seqkv::Event& event) {
+    promise.set_value(event.version);
+    return false;
+  };
+  auto start_watch = [&](const Transaction& transaction) {
+    client.Watch({}, on_event, RejectError);
+    RequireReason(IncrementKey(other_client, "mail"), "");
+    transaction.Commit();
+  };
+  RequireReason(client.RunTransaction(start_watch).get(), "");
+  Require(promise.get_future().get() == 0, "a first mark that precedes the commit");
+}
+
+void TestCallbackException(const ClientOptions& options) {
+  Client client(options);
+  auto throw_error = [](const auto&) -> bool { throw std::runtime_error("callback failed"); };
+  auto require_failure = [](const auto& start_call) {
+    Require(WaitForError(start_call) == "FUNCTION_FAILED", "FUNCTION_FAILED");
+  };
+  client.RunTransaction([](const Transaction& transaction) { transaction.Commit(); }, {}, throw_error);
+  client.LookupOutcome("", throw_error);
+  RequireReason(IncrementKey(client, "gold"), "");
+  require_failure([&](auto on_error) { client.Watch({}, throw_error, on_error); });
+  require_failure([&](auto on_error) { client.OpenSnapshot(throw_error, on_error); });
+  std::promise<seqkv::Snapshot> promise;
+  client.OpenSnapshot([&promise](seqkv::Snapshot opened) { promise.set_value(std::move(opened)); }, RejectError);
+  seqkv::Snapshot snapshot = promise.get_future().get();
+  auto read_key = [&](auto on_error) { snapshot.Get({"gold"}, throw_error, on_error); };
+  Require(WaitForError(read_key) == "UNAUTHENTICATED", "a refusal of the first read");
+  require_failure(read_key);
+  require_failure([&](auto on_error) { snapshot.ScanAll({}, throw_error, on_error); });
+  RequireReason(IncrementKey(client, "gold"), "");
 }
 
 void TestNoFreeDescriptor(const ClientOptions& options) {
@@ -112,6 +166,9 @@ int RunCase(const std::string& name) {
       {"unlimited-retries", TestUnlimitedRetries},
       {"silent-first-address", TestSilentFirstAddress},
       {"other-client-after-watch", TestOtherClientAfterWatch},
+      {"watch-without-node", TestWatchWithoutNode},
+      {"watch-in-callback", TestWatchInCallback},
+      {"callback-exception", TestCallbackException},
       {"foreign-exception", TestForeignException},
       {"renewal-after-refusal", TestRenewalAfterRefusal}};
   ClientOptions options;

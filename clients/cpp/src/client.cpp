@@ -1,5 +1,6 @@
 #include <new>
 
+#include "callbacks.h"
 #include "snapshot.h"
 #include "transaction.h"
 
@@ -55,9 +56,10 @@ class Run : public std::enable_shared_from_this<Run> {
 };
 
 void QueryOutcome(NodeSet& nodes, Command command, Client::ResultCallback on_result) {
-  nodes.Call(std::move(command), [on_result = std::move(on_result)](const internal::Response& response) {
-    on_result(internal::DecodeResult(response));
-  });
+  nodes.Call(std::move(command),
+             [on_result = internal::GuardCallback(std::move(on_result))](const internal::Response& response) {
+               on_result(internal::DecodeResult(response));
+             });
 }
 
 }  // namespace
@@ -68,7 +70,7 @@ Client::Client(const ClientOptions& options)
 Client::~Client() {
   if (!nodes_->CheckProcess()) {
     snapshots_->ReleaseAll();
-    nodes_->GetTransport().Stop();
+    nodes_->Stop();
     return;
   }
   // A forked child leaks the transport, whose destructor would join a missing thread and change the parent's epoll set.
@@ -76,6 +78,7 @@ Client::~Client() {
 }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks)
 
 void Client::RunTransaction(TransactionFunction function, TransactionOptions options, ResultCallback on_result) {
+  on_result = internal::GuardCallback(std::move(on_result));
   if (std::optional<Error> error = nodes_->CheckProcess()) return on_result({{}, error});
   auto run = std::make_shared<Run>(nodes_, std::move(function), std::move(options), std::move(on_result));
   nodes_->GetTransport().Post([run] { run->StartAttempt(); });

@@ -337,7 +337,7 @@ class AsioTransport final : public Transport {
       }
     }
     if (!options.tls_ca_file.empty()) {
-      tls_.emplace(asio::ssl::context::tls_client);
+      tls_ = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
       SSL_CTX_set_min_proto_version(tls_->native_handle(), TLS1_2_VERSION);
       tls_->set_verify_mode(asio::ssl::verify_peer);
       asio::error_code error;
@@ -345,6 +345,15 @@ class AsioTransport final : public Transport {
       if (error) throw std::invalid_argument("cannot load tls_ca_file " + options.tls_ca_file);
     }
     thread_ = std::thread([this] { context_.run(); });
+  }
+
+  std::unique_ptr<Transport> StartSibling() const override {
+    auto sibling = std::make_unique<AsioTransport>(ClientOptions());
+    sibling->tls_ = tls_;
+    sibling->token_ = token_;
+    sibling->endpoints_ = endpoints_;
+    sibling->connections_.resize(connections_.size());
+    return sibling;
   }
 
   void Post(std::function<void()> task) override { asio::post(context_, std::move(task)); }
@@ -372,7 +381,7 @@ class AsioTransport final : public Transport {
     if (!connection || connection->IsClosed()) {
       try {
         connection = std::make_shared<Connection>(context_, endpoints_[endpoint_index], token_);
-        connection->Connect(tls_ ? &*tls_ : nullptr);
+        connection->Connect(tls_.get());
       } catch (const std::system_error& error) {
         // The first socket or timer makes Asio open its own file descriptors, and it throws if none is free.
         connection.reset();
@@ -396,7 +405,7 @@ class AsioTransport final : public Transport {
 
  private:
   const Error closed_error_{"CLOSED", "client was destroyed", {}};
-  std::optional<asio::ssl::context> tls_;
+  std::shared_ptr<asio::ssl::context> tls_;
   asio::io_context context_{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_{context_.get_executor()};
   std::string token_;

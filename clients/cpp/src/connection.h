@@ -17,13 +17,15 @@ struct Response {
 
 using ResponseCallback = std::function<void(Response)>;
 
-// A thread with one multiplexed connection to each endpoint. Only Post and Stop may be called on other threads.
+// A thread with one multiplexed connection to each endpoint. Other threads may call only StartSibling, Post and Stop.
 class Transport {
  public:
   // Throws an std::exception for invalid options.
   static std::unique_ptr<Transport> Start(const ClientOptions& options);
   virtual ~Transport() = default;
 
+  // Returns a transport with the same options, but its own thread and connections. It can throw std::system_error.
+  virtual std::unique_ptr<Transport> StartSibling() const = 0;
   virtual void Post(std::function<void()> task) = 0;
   // Stop ends the delay early.
   virtual void PostAfter(Clock::duration delay, std::function<void()> task) = 0;

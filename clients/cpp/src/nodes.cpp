@@ -57,52 +57,65 @@ NodeSet::NodeSet(const ClientOptions& options)
   }
 }
 
+NodeSet::NodeSet(const NodeSet& other, std::unique_ptr<Transport> transport)
+    : transport_(std::move(transport)),
+      options_error_(other.options_error_),
+      owner_process_id_(other.owner_process_id_),
+      node_count_(other.node_count_) {}
+
 std::optional<Error> NodeSet::CheckProcess() const {
   if (GetProcessId() == owner_process_id_) return std::nullopt;
   return Error{"INVALID_ARGUMENT", "client was created before fork(); create another one in this process", {}};
 }
 
 void NodeSet::Call(Command command, ResponseCallback on_response) {
-  Start(std::move(command), false, kFirstAttemptTimeout, std::move(on_response));
+  Start(std::move(command), false, kFirstAttemptTimeout, kCallTimeout, std::move(on_response));
 }
 
 void NodeSet::CallSlowCommand(Command command, ResponseCallback on_response) {
-  Start(std::move(command), false, kSlowAttemptTimeout, std::move(on_response));
+  Start(std::move(command), false, kSlowAttemptTimeout, kCallTimeout, std::move(on_response));
 }
 
 void NodeSet::CallThroughOutage(Command command, ResponseCallback on_response) {
-  Start(std::move(command), true, kFirstAttemptTimeout, std::move(on_response));
+  Start(std::move(command), true, kFirstAttemptTimeout, kOutageTimeout, std::move(on_response));
 }
 
-void NodeSet::CallCommit(Command command, ResponseCallback on_response) {
-  if (std::optional<Error> error = CheckProcess()) return on_response({{}, error, false});
-  transport_->Post([this, command = std::move(command), on_response = std::move(on_response)]() mutable {
-    if (watch_starts_.empty()) return Call(std::move(command), std::move(on_response));
-    Call(EncodeRead({}), [this, starts = watch_starts_, command, on_response](Response response) {
-      if (!response.error && response.reply.elements.empty()) response.error = {"MALFORMED", "read has no version", {}};
-      if (response.error) return on_response({{}, response.error, false});
-      for (const WatchStart& start : starts) {
-        if (watch_starts_.erase(start) > 0) *start = response.reply.elements[0].number;
-      }
-      Call(command, on_response);
-    });
-  });
+Response NodeSet::WaitForCurrentVersion() {
+  if (std::optional<Error> error = CheckProcess()) return {{}, error, false};
+  try {
+    std::lock_guard lock(version_mutex_);
+    if (is_stopped_) return {{}, Error{"CLOSED", "client was destroyed", {}}, false};
+    if (!version_nodes_) version_nodes_ = std::make_unique<NodeSet>(*this, transport_->StartSibling());
+  } catch (const std::system_error& error) {
+    return {{}, Error{"UNAVAILABLE", error.what(), {}}, false};
+  }
+  auto promise = std::make_shared<std::promise<Response>>();
+  std::future<Response> future = promise->get_future();
+  version_nodes_->Start(EncodeRead({}), true, kFirstAttemptTimeout, kCallTimeout,
+                        [promise](Response response) { promise->set_value(std::move(response)); });
+  return future.get();
 }
 
-void NodeSet::AddWatchStart(const WatchStart& start) {
-  if (!CheckProcess()) transport_->Post([this, start] { watch_starts_.insert(start); });
+void NodeSet::Stop() {
+  {
+    std::lock_guard lock(version_mutex_);
+    is_stopped_ = true;
+  }
+  // A callback can be waiting for version_nodes_.
+  transport_->Stop();
+  if (version_nodes_) version_nodes_->GetTransport().Stop();
 }
 
 Clock::duration NodeSet::GetRandomDelay(Clock::duration limit) {
   return Clock::duration(std::uniform_int_distribution<Clock::rep>(0, limit.count())(random_));
 }
 
-void NodeSet::Start(Command command, bool outlasts_outage, Clock::duration first_timeout,
+void NodeSet::Start(Command command, bool outlasts_outage, Clock::duration first_timeout, Clock::duration timeout,
                     ResponseCallback on_response) {
   if (std::optional<Error> error = CheckProcess()) return on_response({{}, error, false});
-  auto request = std::make_shared<Request>(Request{std::move(command), outlasts_outage, std::move(on_response),
-                                                   Clock::now() + (outlasts_outage ? kOutageTimeout : kCallTimeout),
-                                                   node_count_ > 1 ? first_timeout : kCallTimeout});
+  auto request =
+      std::make_shared<Request>(Request{std::move(command), outlasts_outage, std::move(on_response),
+                                        Clock::now() + timeout, node_count_ > 1 ? first_timeout : kCallTimeout});
   transport_->Post([this, request] {
     if (options_error_) return request->on_response({{}, options_error_, false});
     request->node_index = preferred_index_;

@@ -1,20 +1,19 @@
 // Failover between nodes.
 #pragma once
 
+#include <mutex>
 #include <random>
-#include <set>
 
 #include "connection.h"
 
 namespace seqkv::internal {
 
-// For a watch without after_version: a version that precedes the client's later commits, if it has sent one.
-using WatchStart = std::shared_ptr<std::optional<std::int64_t>>;
-
 // Sends each command to the first node. It moves on while a node fails, and returns once the first serves.
 class NodeSet {
  public:
   explicit NodeSet(const ClientOptions& options);
+  // Reaches the nodes of other through transport.
+  NodeSet(const NodeSet& other, std::unique_ptr<Transport> transport);
 
   // Returns an error in a forked child, which has the parent's connections but not the transport's thread.
   std::optional<Error> CheckProcess() const;
@@ -25,25 +24,28 @@ class NodeSet {
   void CallThroughOutage(Command command, ResponseCallback on_response);
   // Is like Call for a command that a healthy node can take 1.5 s to answer.
   void CallSlowCommand(Command command, ResponseCallback on_response);
-  // Is like Call, but first sets each added WatchStart, because the commit could overtake the first poll of its watch.
-  void CallCommit(Command command, ResponseCallback on_response);
-  // Any thread may call it.
-  void AddWatchStart(const WatchStart& start);
-  // Only the transport's thread may call it.
-  void RemoveWatchStart(const WatchStart& start) { watch_starts_.erase(start); }
+  // Reads no keys and waits for the response, for up to 5 s. It has its own thread and connections, because its caller
+  // can be the transport's thread, or hold a lock that a callback needs.
+  Response WaitForCurrentVersion();
+  // Stops every transport. The transport's thread must not call it.
+  void Stop();
 
  private:
   struct Request;
 
   Clock::duration GetRandomDelay(Clock::duration limit);
-  void Start(Command command, bool outlasts_outage, Clock::duration first_timeout, ResponseCallback on_response);
+  void Start(Command command, bool outlasts_outage, Clock::duration first_timeout, Clock::duration timeout,
+             ResponseCallback on_response);
   void ProbeFirstNode();
   void SendAttempt(const std::shared_ptr<Request>& request);
   void HandleResponse(const std::shared_ptr<Request>& request, Response response);
 
   std::unique_ptr<Transport> transport_;
   std::optional<Error> options_error_;
-  std::set<WatchStart> watch_starts_;
+  // version_mutex_ guards version_nodes_, which the first WaitForCurrentVersion creates, and is_stopped_.
+  std::mutex version_mutex_;
+  std::unique_ptr<NodeSet> version_nodes_;
+  bool is_stopped_ = false;
   std::int64_t owner_process_id_;
   std::size_t node_count_, preferred_index_ = 0;
   Clock::time_point next_probe_time_;

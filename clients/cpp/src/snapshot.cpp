@@ -2,6 +2,8 @@
 
 #include <stdexcept>
 
+#include "callbacks.h"
+
 namespace seqkv {
 namespace internal {
 namespace {
@@ -107,11 +109,15 @@ void SnapshotSet::ReleaseAll() {
 }  // namespace internal
 
 void Client::OpenSnapshot(std::function<void(Snapshot)> on_snapshot, ErrorCallback on_error) {
+  on_error = internal::GuardCallback(std::move(on_error));
+  on_snapshot = internal::GuardCallback(std::move(on_snapshot), on_error);
   snapshots_->Open(std::move(on_snapshot), std::move(on_error));
 }
 
 void Snapshot::Get(std::vector<std::string> keys, std::function<void(std::vector<Item>)> on_items,
                    std::function<void(Error)> on_error) const {
+  on_error = internal::GuardCallback(std::move(on_error));
+  on_items = internal::GuardCallback(std::move(on_items), on_error);
   internal::Command command = internal::EncodeRead(keys);
   handle_->Read(std::move(command), [keys = std::move(keys), on_items = std::move(on_items),
                                      on_error = std::move(on_error)](internal::Response response) {
@@ -125,8 +131,8 @@ void Snapshot::ScanAll(const ScanOptions& options, std::function<bool(Page)> on_
   auto scanner = std::make_shared<internal::Scanner>();
   scanner->handle = handle_;
   scanner->scan = internal::EncodeScan(options);
-  scanner->on_page = std::move(on_page);
-  scanner->on_error = std::move(on_error);
+  scanner->on_error = internal::GuardCallback(std::move(on_error));
+  scanner->on_page = internal::GuardCallback(std::move(on_page), scanner->on_error);
   scanner->ReadPage("");
 }
 

@@ -1,5 +1,7 @@
 #include "transaction.h"
 
+#include "callbacks.h"
+
 namespace seqkv {
 namespace internal {
 
@@ -19,13 +21,7 @@ void Attempt::End(Result result) {
 }
 
 void Attempt::RunGuarded(const std::function<void()>& function) {
-  try {
-    function();
-  } catch (const std::exception& error) {
-    End({{}, Error{"FUNCTION_FAILED", error.what(), {}}});
-  } catch (...) {
-    End({{}, Error{"FUNCTION_FAILED", "transaction function threw a type that is not an std::exception", {}}});
-  }
+  if (std::optional<Error> error = CatchException(function)) End({{}, error});
 }
 
 bool Attempt::CheckUsable() {
@@ -76,7 +72,7 @@ Command Attempt::BuildCommit() const {
 }
 
 void Attempt::SendCommit() {
-  nodes_->CallCommit(BuildCommit(), [this, self = shared_from_this()](const Response& response) {
+  nodes_->Call(BuildCommit(), [this, self = shared_from_this()](const Response& response) {
     Result result = DecodeResult(response);
     if (result.outcome || (response.error && !response.may_have_run)) return on_end_(std::move(result));
     ResolveOutcome(Command().Add("SEQKV.GETOUTCOME", id_), false);

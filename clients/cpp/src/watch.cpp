@@ -1,6 +1,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "callbacks.h"
 #include "nodes.h"
 
 namespace seqkv {
@@ -39,8 +40,8 @@ struct Poller : std::enable_shared_from_this<Poller> {
   WatchOptions options;
   Client::EventCallback on_event;
   Client::ErrorCallback on_error;
-  // start is null once options has an after_version.
-  internal::WatchStart start;
+  // The version at the call of Watch. It is empty once options has an after_version.
+  std::optional<std::int64_t> start;
 
   void Poll() {
     Command command;
@@ -51,17 +52,11 @@ struct Poller : std::enable_shared_from_this<Poller> {
     });
   }
 
-  std::optional<std::int64_t> TakeStartVersion() {
-    if (!start) return std::nullopt;
-    nodes->RemoveWatchStart(start);
-    return *std::exchange(start, nullptr);
-  }
-
   void HandleResponse(internal::Response& response) {
     if (response.error && internal::IsRetryable(response.error->reason, true)) {
       return nodes->GetTransport().PostAfter(kRetryDelay, [self = shared_from_this()] { self->Poll(); });
     }
-    std::optional<std::int64_t> start_version = TakeStartVersion();
+    std::optional<std::int64_t> start_version = std::exchange(start, std::nullopt);
     if (response.error) return on_error(std::move(*response.error));
     std::vector<Event> events;
     try {
@@ -84,11 +79,17 @@ void Client::Watch(WatchOptions options, EventCallback on_event, ErrorCallback o
   auto poller = std::make_shared<Poller>();
   poller->nodes = nodes_.get();
   poller->options = std::move(options);
-  poller->on_event = std::move(on_event);
-  poller->on_error = std::move(on_error);
+  poller->on_error = internal::GuardCallback(std::move(on_error));
+  poller->on_event = internal::GuardCallback(std::move(on_event), poller->on_error);
+  if (std::optional<Error> error = nodes_->CheckProcess()) return poller->on_error(*error);
   if (!poller->options.after_version) {
-    poller->start = std::make_shared<std::optional<std::int64_t>>();
-    nodes_->AddWatchStart(poller->start);
+    // Another client's commit could overtake any request that is still unanswered when Watch returns.
+    internal::Response response = nodes_->WaitForCurrentVersion();
+    if (response.error || response.reply.elements.empty()) {
+      Error error = response.error.value_or(Error{"MALFORMED", "read has no version", {}});
+      return nodes_->GetTransport().Post([poller, error] { poller->on_error(error); });
+    }
+    poller->start = response.reply.elements[0].number;
   }
   poller->Poll();
 }

@@ -92,7 +92,8 @@ namespace Seqkv
         /// <summary>
         /// Yields each transaction that changes a prefix or a range exactly once, in version order, and a progress mark
         /// after at most 1.5 s without one. It resumes by itself after failures. It throws a SeqkvException with the
-        /// reason HISTORY_TRUNCATED if the next changes are no longer retained.
+        /// reason HISTORY_TRUNCATED if the next changes are no longer retained. Without an AfterVersion, this call
+        /// blocks until it has the current version, for at most 5 s.
         /// </summary>
         public IAsyncEnumerable<WatchEvent> WatchAsync(
             WatchOptions options, CancellationToken cancellation = default) =>

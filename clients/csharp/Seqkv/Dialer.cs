@@ -18,6 +18,9 @@ namespace Seqkv
         public static Task<IPAddress[]> ResolveAsync(string host) => IPAddress.TryParse(host, out IPAddress address)
             ? Task.FromResult(new[] { address }) : Dns.GetHostAddressesAsync(host);
 
+        public static IPAddress[] Resolve(string host) =>
+            IPAddress.TryParse(host, out IPAddress address) ? new[] { address } : Dns.GetHostAddresses(host);
+
         /// <summary>Returns the first socket that connects. It throws once aborted has completed.</summary>
         public static async Task<Socket> ConnectAsync(IPAddress[] addresses, int port, Task aborted)
         {

@@ -14,11 +14,12 @@ namespace Seqkv
     {
         // The first attempt timeout of a command that a healthy node can take 1.5 s to answer.
         public const double SlowAttemptTimeoutSeconds = 3;
-        private const double CallTimeoutSeconds = 5, OutageTimeoutSeconds = 30;
+        public const double CallTimeoutSeconds = 5;
+        private const double OutageTimeoutSeconds = 30;
         // How long a silent node delays a call when there is another node. It doubles with every attempt.
-        private const double FirstAttemptTimeoutSeconds = 0.5;
+        public const double FirstAttemptTimeoutSeconds = 0.5;
         // The longest pause after every node has failed.
-        private const double MaxRoundDelaySeconds = 0.05;
+        public const double MaxRoundDelaySeconds = 0.05;
         // The time between two probes of the first node while commands go to another one.
         private const double ProbeIntervalSeconds = 2;
 
@@ -40,10 +41,11 @@ namespace Seqkv
             addresses = options.Endpoints.Select(ParseEndpoint).ToArray();
             if (addresses.Length == 0) throw new ArgumentException("Endpoints is empty, expected host:port");
             connections = new Connection?[addresses.Length];
+            VersionReader = new VersionReader(this, addresses, options);
         }
 
         public bool IsDisposed => Volatile.Read(ref isDisposed);
-        public WatchStartSet WatchStarts { get; } = new WatchStartSet();
+        public VersionReader VersionReader { get; }
 
         private Uri ParseEndpoint(string endpoint)
         {
@@ -63,6 +65,7 @@ namespace Seqkv
                 isDisposed = true;
                 foreach (Connection? connection in connections) connection?.Dispose();
             }
+            VersionReader.Dispose();
         }
 
         private TimeSpan GetRandomDelay(double limitSeconds)
@@ -83,7 +86,7 @@ namespace Seqkv
             }
         }
 
-        private int SelectNode()
+        public int SelectNode()
         {
             int index = Volatile.Read(ref preferredIndex);
             if (index == 0) return index;
@@ -131,7 +134,7 @@ namespace Seqkv
         }
 
         /// <summary>Prefers the node after the one with index, unless another call has already moved on.</summary>
-        private void LeaveNode(int index)
+        public void LeaveNode(int index)
         {
             if (index == 0)
             {
@@ -140,7 +143,7 @@ namespace Seqkv
             Interlocked.CompareExchange(ref preferredIndex, (index + 1) % addresses.Length, index);
         }
 
-        private static Response NewCanceledResponse(bool mayHaveRun) =>
+        public static Response NewCanceledResponse(bool mayHaveRun) =>
             new Response(new SeqkvException("CANCELED", "call canceled or client disposed"), mayHaveRun);
 
         /// <summary>

@@ -127,13 +127,32 @@ namespace Seqkv
             for (bool hasRead = false; !TryParseReply(out reply); hasRead = true)
             {
                 if (hasRead) onPartialInput();
-                Buffer.BlockCopy(buffer, start, buffer, 0, end - start);
-                (start, end) = (0, end - start);
-                int count = await stream.ReadAsync(buffer.AsMemory(end)).ConfigureAwait(false);
-                end += count > 0 ? count : throw new IOException("node closed the connection");
+                CompactBuffer();
+                AddInput(await stream.ReadAsync(buffer.AsMemory(end)).ConfigureAwait(false));
             }
             return reply;
         }
+
+        /// <summary>Is like ReadAsync, but blocks and does not report partial input.</summary>
+        public Reply Read()
+        {
+            Reply reply;
+            while (!TryParseReply(out reply))
+            {
+                CompactBuffer();
+                AddInput(stream.Read(buffer, end, buffer.Length - end));
+            }
+            return reply;
+        }
+
+        private void CompactBuffer()
+        {
+            Buffer.BlockCopy(buffer, start, buffer, 0, end - start);
+            (start, end) = (0, end - start);
+        }
+
+        private void AddInput(int count) =>
+            end += count > 0 ? count : throw new IOException("node closed the connection");
 
         private bool TryParseReply(out Reply reply)
         {

@@ -176,7 +176,6 @@ namespace Seqkv
                 .GetReplyOrThrow().Text;
             var commit = new Command().Add("SEQKV.COMMIT").Add(Id).Add(idempotency).Add(conditions).Add(mutations);
             if (ReadVersion is long version) commit.Add("READ-VERSION").Add(version).Add(reads);
-            await nodes.WatchStarts.SetAllVersionsAsync(nodes, cancellation).ConfigureAwait(false);
             try
             {
                 return await SendCommitAsync(commit).ConfigureAwait(false);

@@ -1,5 +1,6 @@
 #nullable enable
 using System;
+using System.Collections.Concurrent;
 using System.Collections.Generic;
 using System.Linq;
 using System.Runtime.CompilerServices;
@@ -16,9 +17,9 @@ namespace Seqkv
         /// <summary>Exclusive. Empty means no upper bound.</summary>
         public Bytes End { get; set; }
         /// <summary>
-        /// The last version seen. Without it, the first event is a mark with the current version. The watch then has
-        /// every commit that this client begins after WatchAsync returns, or that another one begins after that mark
-        /// has arrived.
+        /// The last version seen. Without it, the first event is a mark with the current version, and the watch has
+        /// every commit that begins after WatchAsync returns. WatchAsync then blocks for one round trip. If it gets no
+        /// version within 5 s, the enumeration throws.
         /// </summary>
         public long? AfterVersion { get; set; }
     }
@@ -74,14 +75,24 @@ namespace Seqkv
         public static IAsyncEnumerable<WatchEvent> StartPolling(
             NodeSet nodes, WatchOptions options, CancellationToken cancellation)
         {
-            WatchStart? start = options.AfterVersion == null ? nodes.WatchStarts.AddStart(nodes) : null;
-            return PollEventsAsync(nodes, options, start, cancellation);
+            // Another client's commit could overtake any request that is still unanswered when this returns.
+            var starts = new ConcurrentQueue<Response>();
+            if (options.AfterVersion == null) starts.Enqueue(nodes.VersionReader.ReadVersion(cancellation));
+            return PollEventsAsync(nodes, options, starts, cancellation);
         }
 
+        /// <summary>The first enumeration takes its start version from starts. A later one reads its own.</summary>
         private static async IAsyncEnumerable<WatchEvent> PollEventsAsync(
-            NodeSet nodes, WatchOptions options, WatchStart? start,
+            NodeSet nodes, WatchOptions options, ConcurrentQueue<Response> starts,
             [EnumeratorCancellation] CancellationToken cancellation)
         {
+            long? startVersion = null;
+            if (options.AfterVersion == null)
+            {
+                if (!starts.TryDequeue(out Response start)) start = nodes.VersionReader.ReadVersion(cancellation);
+                cancellation.ThrowIfCancellationRequested();
+                startVersion = start.GetReplyOrThrow()[0].Number;
+            }
             Command range = new Command().Add("SEQKV.WATCH")
                 .Add("PREFIX").Add(options.Prefix).Add("RANGE").Add(options.Start).Add(options.End);
             for (long? version = options.AfterVersion; ;)
@@ -97,9 +108,8 @@ namespace Seqkv
                     await Task.Delay(RetryDelay, cancellation).ConfigureAwait(false);
                     continue;
                 }
-                long? startVersion = version == null && start != null ? nodes.WatchStarts.TakeVersion(start) : null;
                 var events = Array.ConvertAll(response.GetReplyOrThrow().Elements, reply => new WatchEvent(reply));
-                if (startVersion < events.FirstOrDefault()?.Version)
+                if (version == null && startVersion < events.FirstOrDefault()?.Version)
                 {
                     events = new[] { new WatchEvent(startVersion.Value) };
                 }

@@ -1,6 +1,7 @@
 // Asynchronous client for the seqkv transactional key-value store. Start with Client::RunTransaction.
 //
-// Keys and values are bytes. Every callback runs on the client's own thread and must not block.
+// Keys and values are bytes. Every callback runs on the client's own thread and must not block. An exception
+// from a callback ends its call with "FUNCTION_FAILED". One from on_result or on_error is printed to stderr.
 #pragma once
 
 #include <chrono>
@@ -21,7 +22,8 @@ struct Item {
   std::string key;
   std::optional<std::string> value;
   std::int64_t version = 0;
-  // The deadline of the key in Unix microseconds of cluster time, or 0 if it has none.
+  // The deadline of the key in Unix microseconds on the expiry clock, or 0 if it has none. That clock follows cluster
+  // time, but can lag it after an outage of all stores.
   std::int64_t expire_time_microseconds = 0;
 };
 
@@ -197,8 +199,9 @@ class Snapshot {
 struct WatchOptions {
   std::string prefix;
   Range range;
-  // The last version seen. Without it, the first event is a progress mark with the current version. The watch then has
-  // every commit that this client begins after Watch returns, or that another one begins after that mark has arrived.
+  // The last version seen. Without it, the first event is a progress mark with the current version, and the watch has
+  // every commit that begins after Watch returns. Watch then blocks for one round trip, also in a callback. If it gets
+  // no version within 5 s, on_error is called.
   std::optional<std::int64_t> after_version;
 };
 
