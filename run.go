@@ -162,9 +162,9 @@ func waitFor(ctx context.Context, delay time.Duration) error {
 func (tx *Txn) runAttempt(ctx context.Context, function func(*Txn) error) (*Outcome, error) {
 	defer tx.releaseBuffers()
 	err := function(tx)
-	if tx.activeReadCount.Load() > 0 {
+	if tx.refuseCalls() {
 		return nil, cmp.Or[error](err,
-			ErrInvalidArgument.Withf("transaction function returned while another goroutine was reading"))
+			ErrInvalidArgument.Withf("transaction function returned while another goroutine was using the transaction"))
 	}
 	if err == nil && tx.err == nil {
 		return tx.commit(ctx)

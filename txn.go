@@ -22,7 +22,7 @@ const (
 //
 // A Txn copies its arguments, and the caller owns what it returns. Once a read has failed, the
 // attempt cannot commit. A Txn is not safe for concurrent use, and must not be used after the
-// transaction function returns.
+// transaction function returns: a read then fails, and a write panics.
 type Txn struct {
 	db *DB
 	*txnBuffers
@@ -39,8 +39,33 @@ type Txn struct {
 	reservation *flow.Reservation
 	// mayBeInUse is set after a failed call, whose transport may still refer to txnBuffers.
 	mayBeInUse bool
-	// activeReadCount is above 0 at the end of the transaction function only if that left a goroutine reading.
-	activeReadCount atomic.Int32
+	// callState is the number of calls in progress, plus returnedFlag once the transaction function has returned.
+	callState atomic.Int32
+}
+
+const returnedFlag = 1 << 30
+
+// beginCall keeps a goroutine that outlives the transaction function from changing the request during its commit,
+// or the buffers while another Txn has them. endCall must follow unless it fails.
+func (tx *Txn) beginCall() error {
+	if tx.callState.Add(1)&returnedFlag != 0 {
+		tx.endCall()
+		return ErrInvalidArgument.Withf("transaction was used after its function had returned")
+	}
+	return nil
+}
+
+func (tx *Txn) mustBeginCall() {
+	if err := tx.beginCall(); err != nil {
+		panic(err)
+	}
+}
+
+func (tx *Txn) endCall() { tx.callState.Add(-1) }
+
+// refuseCalls makes every later beginCall fail.
+func (tx *Txn) refuseCalls() (hasActiveCall bool) {
+	return tx.callState.Or(returnedFlag)&^returnedFlag > 0
 }
 
 // txnBuffers is the memory of a Txn that the caller never sees and the next Txn can reuse.
@@ -61,7 +86,7 @@ func newTxn(db *DB, idempotencyKey []byte) *Txn {
 }
 
 func (tx *Txn) releaseBuffers() {
-	if tx.activeReadCount.Load() > 0 {
+	if tx.refuseCalls() {
 		return
 	}
 	buffers, request := tx.txnBuffers, tx.request
@@ -101,6 +126,8 @@ func (tx *Txn) ID() ID {
 
 // Put sets key to value. Without [WithTTL] or [WithExpireTime], the key no longer expires.
 func (tx *Txn) Put(key, value []byte, options ...PutOption) {
+	tx.mustBeginCall()
+	defer tx.endCall()
 	mutation := Mutation{Kind: MutationPut, Key: tx.copyBytes(key), Value: tx.copyBytes(value)}
 	for _, option := range options {
 		mutation.TTL, mutation.ExpireTime = option.ttl, option.expireTime
@@ -113,12 +140,16 @@ func (tx *Txn) Put(key, value []byte, options ...PutOption) {
 
 // Delete removes key.
 func (tx *Txn) Delete(key []byte) {
+	tx.mustBeginCall()
+	defer tx.endCall()
 	tx.addMutation(Mutation{Kind: MutationDelete, Key: tx.copyBytes(key)})
 }
 
 // DeleteRange removes the keys from start up to but excluding end, which must not be empty.
 // [PrefixRange] gives the bounds of a prefix.
 func (tx *Txn) DeleteRange(start, end []byte) {
+	tx.mustBeginCall()
+	defer tx.endCall()
 	tx.addMutation(Mutation{Kind: MutationDeleteRange, Key: tx.copyBytes(start), End: tx.copyBytes(end)})
 }
 
@@ -140,6 +171,8 @@ func WithClamp() AddOption { return AddOption{isClamp: true} }
 // Add adds delta to the decimal int64 at key; an absent key counts as 0. The sequencer evaluates
 // it, so it never conflicts unless the transaction also reads key. The sum is in Outcome.AddResults.
 func (tx *Txn) Add(key []byte, delta int64, options ...AddOption) {
+	tx.mustBeginCall()
+	defer tx.endCall()
 	mutation := Mutation{Kind: MutationAdd, Key: tx.copyBytes(key), Delta: delta}
 	for _, option := range options {
 		switch {
@@ -162,21 +195,29 @@ func (tx *Txn) addMutation(mutation Mutation) {
 // Like all conditions, it is checked against the state just before the transaction, without the
 // transaction's own writes, and version may come from a read of any age.
 func (tx *Txn) RequireVersion(key []byte, version uint64) {
+	tx.mustBeginCall()
+	defer tx.endCall()
 	tx.addCondition(Condition{Kind: ConditionVersion, Key: tx.copyBytes(key), Version: version})
 }
 
 // RequireExists fails the transaction unless key exists.
 func (tx *Txn) RequireExists(key []byte) {
+	tx.mustBeginCall()
+	defer tx.endCall()
 	tx.addCondition(Condition{Kind: ConditionExists, Key: tx.copyBytes(key)})
 }
 
 // RequireAbsent fails the transaction if key exists.
 func (tx *Txn) RequireAbsent(key []byte) {
+	tx.mustBeginCall()
+	defer tx.endCall()
 	tx.addCondition(Condition{Kind: ConditionAbsent, Key: tx.copyBytes(key)})
 }
 
 // RequireValue fails the transaction unless key exists with value.
 func (tx *Txn) RequireValue(key, value []byte) {
+	tx.mustBeginCall()
+	defer tx.endCall()
 	tx.addCondition(Condition{Kind: ConditionValue, Key: tx.copyBytes(key), Value: tx.copyBytes(value)})
 }
 
@@ -198,6 +239,8 @@ func (tx *Txn) ReadVersion() (uint64, bool) { return tx.request.ReadVersion, tx.
 
 // Request returns a copy of the commit request that tx has built so far, for logs and tests.
 func (tx *Txn) Request() *Transaction {
+	tx.mustBeginCall()
+	defer tx.endCall()
 	tx.request.ID = tx.ID()
 	request := *tx.request
 	request.IdempotencyKey = bytes.Clone(request.IdempotencyKey)

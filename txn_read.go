@@ -24,8 +24,10 @@ func (tx *Txn) Get(ctx context.Context, key []byte) (Item, error) {
 // GetMany reads keys in one round trip and returns their items in the same order. The transaction
 // conflicts if another one writes any of them first.
 func (tx *Txn) GetMany(ctx context.Context, keys [][]byte) ([]Item, error) {
-	tx.activeReadCount.Add(1)
-	defer tx.activeReadCount.Add(-1)
+	if err := tx.beginCall(); err != nil {
+		return nil, err
+	}
+	defer tx.endCall()
 	if tx.err != nil {
 		return nil, tx.err
 	}

@@ -8,8 +8,10 @@ import (
 // conflicts if another one first writes into ScanResponse.Covered, even to a key that was absent.
 // If ScanResponse.More is set, scan again from ScanResponse.ContinueKey.
 func (tx *Txn) Scan(ctx context.Context, request ScanRequest) (*ScanResponse, error) {
-	tx.activeReadCount.Add(1)
-	defer tx.activeReadCount.Add(-1)
+	if err := tx.beginCall(); err != nil {
+		return nil, err
+	}
+	defer tx.endCall()
 	if tx.err != nil {
 		return nil, tx.err
 	}

@@ -6,16 +6,23 @@ In Python and C#, a watch without a version delivered 0 of 20 commits that follo
 its first poll only when it was advanced. In C++ the poll was only queued, and failed over after 3 s, while a commit did
 so after 0.5 s.
 
-Python's `watch` now waits for the first mark. The C++ and C# calls must not block, since they can run on the client's
-own thread or on a game's main thread. They register the watch instead. A commit that finds a registered watch without a
-version first reads the current version for it, and fails without effect if it cannot. C# also starts that read at once.
-The watch begins at the lower of that version and its first poll's.
+Python's `watch` waits for the first mark.
 
-What remains in C++ and C#: a commit of another client can precede the start until the first mark has arrived. A call
-that returns before any round trip cannot order itself against another process, so the first mark is the completion of
-these calls. Starting at the last version that the client has seen was rejected: a new client has none, and an old one
-can be truncated. Holding commits until the first poll is answered was rejected because a refused watch would stop them.
+**First attempt in C++ and C#.** The calls did not block, and a commit of the same client first read a version for each
+watch without one. A commit of another client could still precede the start.
 
-Tests: `TestCases/commit-after-watch`, `test_watch_has_the_commit_that_precedes_its_first_iteration`. Cost: Python's
-`watch` blocks during an outage, as its first iteration did. One more read per C# watch and per commit that races with a
-start, and one more queued task per C++ commit; not measured.
+**No fix without blocking exists.** If the call returns before any message has been exchanged, then a commit just before
+the call and one just after it look the same to the client and to the cluster. The watch must deliver only the second.
+Starting at the last version that the client has seen was rejected: a new client has none, and an old one can be
+truncated.
+
+**Fix.** Without a version, both calls wait for a read of the current version. As in Go, the watch fails if that takes
+5 s. The read has its own thread and connection. In C++ the caller can be the client's thread, or hold a lock that a
+callback needs. In C# callers can block every thread of the pool, on which asynchronous sockets and timers depend.
+
+**Tests.** `TestCases/commit-after-watch`, `other-client-after-watch`, `watch-in-callback`, `watch-without-node` and
+`watch-without-free-pool-thread`; `test_watch_has_the_commit_that_precedes_its_first_iteration`.
+
+**Cost.** Python's `watch` blocks during an outage, as its first iteration did. The C++ and C# calls block for a round
+trip. During an outage each blocks for 5 s and its watch fails, where it used to start late. A watch with a version is
+unchanged.

@@ -10,7 +10,7 @@ static class Misuse
         Func<Task>[] tests =
         [
             TestAsyncVoidAsync, TestReadThatIsNotAwaitedAsync, TestNestedTaskAsync, TestLateUseAsync,
-            TestCanceledReadAsync, TestCallersContextAsync, TestAbandonedSnapshotAsync,
+            TestCanceledReadAsync, TestCallersContextAsync, TestAbandonedSnapshotAsync, TestLeftoverWriterAsync,
         ];
         foreach (Func<Task> test in tests)
         {
@@ -116,6 +116,37 @@ static class Misuse
         foreach (Action write in writes) await RequireThrowsAsync<InvalidOperationException>(() => Task.Run(write));
         await RequireThrowsAsync<InvalidOperationException>(() => ended.GetAsync("a"));
         await RequireThrowsAsync<InvalidOperationException>(() => ended.ScanAsync(new()));
+    }
+
+    private static async Task TestLeftoverWriterAsync()
+    {
+        Task writer = null!;
+        await client.RunTransactionAsync(transaction =>
+        {
+            var value = new SlowMemory();
+            writer = Task.Run(() => transaction.Put("leftover", new Bytes(value.CreateView())));
+            return value.IsAccessed.Task;
+        });
+        await writer;
+        Require(await GetTextAsync("leftover") == "1", "the whole write that has not thrown");
+    }
+
+    /// <summary>Keeps the write that copies it in progress while the transaction function returns.</summary>
+    private sealed class SlowMemory : System.Buffers.MemoryManager<byte>
+    {
+        public TaskCompletionSource IsAccessed { get; } = new(TaskCreationOptions.RunContinuationsAsynchronously);
+
+        public Memory<byte> CreateView() => CreateMemory(1);
+
+        public override Span<byte> GetSpan()
+        {
+            if (IsAccessed.TrySetResult()) Thread.Sleep(300);
+            return "1"u8.ToArray();
+        }
+
+        public override System.Buffers.MemoryHandle Pin(int elementIndex = 0) => throw new NotSupportedException();
+        public override void Unpin() { }
+        protected override void Dispose(bool disposing) { }
     }
 
     private static async Task TestCanceledReadAsync()

@@ -18,6 +18,8 @@ namespace Seqkv
         private readonly Command idempotency = new(), reads = new(), conditions = new(), mutations = new();
         private readonly HashSet<Bytes> readKeys = new(), writtenKeys = new();
         private bool deletesRange, hasAdd, isReading;
+        // It orders the return of the function and each write of a leftover task, which is then whole or throws.
+        private readonly object writeLock = new();
         private volatile bool hasReturned;
         private SeqkvException? readError;
 
@@ -45,6 +47,7 @@ namespace Seqkv
             foreach (Bytes key in keys)
             {
                 command.Add(key);
+                using WriteScope scope = BeginWrite();
                 // The copy keeps the set valid if the caller reuses its array.
                 if (readKeys.Add(key.Memory.ToArray())) reads.Add("READ-KEY").Add(key);
             }
@@ -59,6 +62,7 @@ namespace Seqkv
         {
             ThrowIfReturned();
             var page = new Page(await ReadAsync(options.BuildCommand(), seesOwnWrites: true).ConfigureAwait(false));
+            using WriteScope scope = BeginWrite();
             reads.Add("READ-RANGE").Add(page.CoveredStart).Add(page.CoveredEnd);
             return page;
         }
@@ -68,17 +72,22 @@ namespace Seqkv
         /// </summary>
         public void Put(Bytes key, Bytes value, TimeSpan? ttl = null, long expireTimeMicroseconds = 0)
         {
+            using WriteScope scope = BeginWrite();
             AddWrite("PUT", key).Add(value);
             if (ttl != null) mutations.Add("TTL").Add(GetMilliseconds(ttl.Value));
             if (expireTimeMicroseconds != 0) mutations.Add("EXPIRE-TIME").Add(expireTimeMicroseconds);
         }
 
-        public void Delete(Bytes key) => AddWrite("DELETE", key);
+        public void Delete(Bytes key)
+        {
+            using WriteScope scope = BeginWrite();
+            AddWrite("DELETE", key);
+        }
 
         /// <summary>Removes the keys from start up to but excluding end, which must not be empty.</summary>
         public void DeleteRange(Bytes start, Bytes end)
         {
-            ThrowIfReturned();
+            using WriteScope scope = BeginWrite();
             mutations.Add("DELETE-RANGE").Add(start).Add(end);
             deletesRange = true;
         }
@@ -89,6 +98,7 @@ namespace Seqkv
         /// </summary>
         public void Add(Bytes key, long delta, long? minimum = null, long? maximum = null, bool clamp = false)
         {
+            using WriteScope scope = BeginWrite();
             AddWrite("ADD", key).Add(delta);
             hasAdd = true;
             if (minimum != null) mutations.Add("MIN").Add(minimum.Value);
@@ -97,13 +107,15 @@ namespace Seqkv
         }
 
         /// <summary>Fails the transaction unless key has version just before it. An absent key has version 0.</summary>
-        public void RequireVersion(Bytes key, long version) => AddCondition("REQUIRE-VERSION", key).Add(version);
+        public void RequireVersion(Bytes key, long version) =>
+            AddCondition(new Command().Add("REQUIRE-VERSION").Add(key).Add(version));
 
-        public void RequireExists(Bytes key) => AddCondition("REQUIRE-EXISTS", key);
+        public void RequireExists(Bytes key) => AddCondition(new Command().Add("REQUIRE-EXISTS").Add(key));
 
-        public void RequireAbsent(Bytes key) => AddCondition("REQUIRE-ABSENT", key);
+        public void RequireAbsent(Bytes key) => AddCondition(new Command().Add("REQUIRE-ABSENT").Add(key));
 
-        public void RequireValue(Bytes key, Bytes value) => AddCondition("REQUIRE-VALUE", key).Add(value);
+        public void RequireValue(Bytes key, Bytes value) =>
+            AddCondition(new Command().Add("REQUIRE-VALUE").Add(key).Add(value));
 
         private static long GetMilliseconds(TimeSpan ttl) => (long)Math.Round(ttl.TotalMilliseconds);
 
@@ -112,15 +124,32 @@ namespace Seqkv
             if (hasReturned) throw new InvalidOperationException("transaction was used after its function had returned");
         }
 
-        private Command AddCondition(string statement, Bytes key)
+        /// <summary>Holds writeLock until it is disposed.</summary>
+        private readonly struct WriteScope : IDisposable
         {
+            private readonly object writeLock;
+
+            public WriteScope(object writeLock) => Monitor.Enter(this.writeLock = writeLock);
+
+            public void Dispose() => Monitor.Exit(writeLock);
+        }
+
+        private WriteScope BeginWrite()
+        {
+            var scope = new WriteScope(writeLock);
+            if (hasReturned) scope.Dispose();
             ThrowIfReturned();
-            return conditions.Add(statement).Add(key);
+            return scope;
+        }
+
+        private void AddCondition(Command condition)
+        {
+            using WriteScope scope = BeginWrite();
+            conditions.Add(condition);
         }
 
         private Command AddWrite(string statement, Bytes key)
         {
-            ThrowIfReturned();
             writtenKeys.Add(key.Memory.ToArray());
             return mutations.Add(statement).Add(key);
         }
@@ -164,7 +193,7 @@ namespace Seqkv
             }
             finally
             {
-                hasReturned = true;
+                lock (writeLock) hasReturned = true;
             }
             return (await CommitAsync().ConfigureAwait(false), null);
         }

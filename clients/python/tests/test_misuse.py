@@ -164,6 +164,22 @@ class MisuseTest(unittest.TestCase):
         self.client.run_transaction(lambda tx: tx.add(Text.KEY, Number.TWO))
         self.assertEqual(b"42", self.get_value("enum/key"))
 
+    def test_add_of_a_leftover_thread_keeps_its_bound(self) -> None:
+        is_written, has_ended, write = threading.Event(), threading.Event(), seqkv.Transaction._write
+        self.addCleanup(has_ended.set)
+
+        def write_and_pause(*arguments: Any) -> None:
+            write(*arguments)
+            is_written.set()
+            has_ended.wait()
+
+        def start_withdrawal(tx: seqkv.Transaction) -> None:
+            threading.Thread(target=lambda: tx.add("balance", -50, minimum=0)).start()
+            is_written.wait()
+
+        with mock.patch.object(seqkv.Transaction, "_write", write_and_pause), self.assertRaises(seqkv.OutcomeError):
+            self.client.run_transaction(start_withdrawal)
+
     def test_errors_can_be_pickled(self) -> None:
         with self.assertRaises(seqkv.OutcomeError) as failure:
             self.client.run_transaction(lambda tx: tx.require_exists("absent"))

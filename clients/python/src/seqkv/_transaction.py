@@ -52,6 +52,8 @@ class Transaction:
         self._has_add = False
         self._error: Error | None = None
         self._read_lock = threading.Lock()
+        # It orders the return of the function and each write of a leftover thread, which is then whole or raises.
+        self._write_lock = threading.RLock()
         self._has_returned = False
 
     def get(self, key: bytes | str) -> Item:
@@ -98,8 +100,7 @@ class Transaction:
 
     def delete_range(self, start: bytes | str, end: bytes | str) -> None:
         """Removes the keys from `start` up to but excluding `end`, which must not be empty."""
-        self._check_running()
-        self._mutations += ("DELETE-RANGE", start, end)
+        self._append_statement(self._mutations, "DELETE-RANGE", start, end)
         self._deletes_range = True
 
     def add(
@@ -115,14 +116,15 @@ class Transaction:
 
         A sum outside the bounds fails the transaction, or with `clamp` stops at the bound.
         """
-        self._write("ADD", key, delta)
-        self._has_add = True
+        bounds: list[Argument] = []
         if minimum is not None:
-            self._mutations += ("MIN", minimum)
+            bounds += ("MIN", minimum)
         if maximum is not None:
-            self._mutations += ("MAX", maximum)
+            bounds += ("MAX", maximum)
         if clamp:
-            self._mutations.append("CLAMP")
+            bounds.append("CLAMP")
+        self._write("ADD", key, delta, *bounds)
+        self._has_add = True
 
     def require_version(self, key: bytes | str, version: int) -> None:
         """Fails the transaction unless key has `version` just before it. An absent key has version 0."""
@@ -144,14 +146,17 @@ class Transaction:
         if self._has_returned:
             raise RuntimeError("transaction was used after its function had returned")
 
+    def _append_statement(self, statements: list[Argument], *statement: Argument) -> None:
+        with self._write_lock:
+            self._check_running()
+            statements += statement
+
     def _add_condition(self, *statement: Argument) -> None:
-        self._check_running()
-        self._conditions += statement
+        self._append_statement(self._conditions, *statement)
 
     def _write(self, statement: str, key: bytes | str, *arguments: Argument) -> None:
-        self._check_running()
         encoded_key = encode_argument(key)
-        self._mutations += (statement, encoded_key, *arguments)
+        self._append_statement(self._mutations, statement, encoded_key, *arguments)
         self._written_keys.add(encoded_key)
 
     def _read(self, command: list[Argument], sees_own_writes: bool) -> Any:
@@ -187,7 +192,8 @@ class Transaction:
             if self._error is None:
                 raise
         finally:
-            self._has_returned = True
+            with self._write_lock:
+                self._has_returned = True
         if isinstance(self._error, OutcomeError):
             return self._error.outcome
         return self._error or self._commit()
