@@ -30,4 +30,4 @@ Models noted these while reading the code or in single runs. None has been repro
 - suspect-30: frequent failovers keep the outcome horizon behind.
 - suspect-31: in an upgrade, a node of b5e2587 loses requests to resend.
 - suspect-32: several errors have an imprecise reason.
-- A large commit that is slow to upload may fail with several endpoints. An exception from a C++ callback ends the process.
+- A large commit that is slow to upload may fail with several endpoints.

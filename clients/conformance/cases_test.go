@@ -72,17 +72,17 @@ func (l library) runCase(t *testing.T, name string) {
 func TestCases(t *testing.T) {
 	t.Parallel()
 	for name, libraryNames := range map[string][]string{
-		"commit-after-watch":    {"cpp", "csharp"},
-		"other-client-after-watch": {"cpp", "csharp"},
-		"watch-without-node": {"cpp", "csharp"},
-		"watch-in-callback": {"cpp"},
+		"commit-after-watch":             {"cpp", "csharp"},
+		"other-client-after-watch":       {"cpp", "csharp"},
+		"watch-without-node":             {"cpp", "csharp"},
+		"watch-in-callback":              {"cpp"},
 		"watch-without-free-pool-thread": {"csharp"},
-		"callback-exception": {"cpp"},
-		"no-free-descriptor":    {"cpp", "csharp"},
-		"unlimited-retries":     {"cpp", "csharp"},
-		"silent-first-address":  {"cpp", "csharp"},
-		"foreign-exception":     {"cpp"},
-		"renewal-after-refusal": {"cpp"},
+		"callback-exception":             {"cpp"},
+		"no-free-descriptor":             {"cpp", "csharp"},
+		"unlimited-retries":              {"cpp", "csharp"},
+		"silent-first-address":           {"cpp", "csharp"},
+		"foreign-exception":              {"cpp"},
+		"renewal-after-refusal":          {"cpp"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			forEachLibrary(t, func(t *testing.T, tested library) {
