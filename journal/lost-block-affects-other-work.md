@@ -9,6 +9,6 @@
 | Adds on a lost key stall other commits for up to 2 s each. | The sequencer repeats the final error for its whole prefetch timeout. |
 | `cluster replace` does not end. | `PlanProgress` needs members without any loss. |
 
-No fix was built. Skipping lost deadlines is not enough: expiry would pass them, so their keys would never expire if a disk brought them back. A [single flipped bit](flipped-bit-lost-wide-range.md) no longer leads to this state.
+No fix was built. Skipping lost deadlines is not enough: expiry would pass them, so their keys would never expire if a disk brought them back. Damage that the [parity files](flipped-bit-lost-wide-range.md) cover does not lead to this state.
 
 `TestKnownIssueBlockLostOnAllCopiesAffectsOtherWork` shows all but the stall.

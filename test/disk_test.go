@@ -47,8 +47,9 @@ func commitMutations(ctx context.Context, db *seqkv.DB, mutations ...seqkv.Mutat
 	return err
 }
 
-// damageStoredValue overwrites some bytes of value in the table files of a stopped store.
+// damageStoredValue overwrites some bytes of value in the table files of a stopped store, and removes their parity.
 func damageStoredValue(t *testing.T, store *devcluster.Process, value []byte) {
+	require.NoError(t, os.RemoveAll(filepath.Join(store.DataDirectory, "storage", "staging")))
 	paths, err := filepath.Glob(filepath.Join(store.DataDirectory, "storage", "*.sst"))
 	require.NoError(t, err)
 	damagedCount := 0

@@ -17,7 +17,7 @@ import (
 
 // damageSparseTables flips one bit of each copy. Each has it in another table, whose only block
 // spans all other rows.
-func damageSparseTables(t *testing.T) (*testCluster, *workload) {
+func damageSparseTables(t *testing.T, hasParity bool) (*testCluster, *workload) {
 	c := startCluster(t, defaultLayout)
 	w := c.startWorkload()
 	w.applyBatches(5)
@@ -28,6 +28,9 @@ func damageSparseTables(t *testing.T) (*testCluster, *workload) {
 	}
 	for index, process := range c.processes {
 		c.stop(process)
+		if !hasParity {
+			removeParityFiles(t, &process.config)
+		}
 		marker := getMarkedValue(index)[500:508]
 		offsets := findTables(t, process, marker)
 		require.Len(t, offsets, 1)
@@ -44,9 +47,16 @@ func damageSparseTables(t *testing.T) (*testCluster, *workload) {
 	return c, w
 }
 
-func TestKnownIssueDamagedSparseTablesLoseIntactRows(t *testing.T) {
+func TestDamagedSparseTablesLoseNothing(t *testing.T) {
 	t.Parallel()
-	c, _ := damageSparseTables(t)
+	c, w := damageSparseTables(t, true)
+	c.waitUntilRepaired()
+	w.checkAll()
+}
+
+func TestKnownIssueSparseTablesWithoutParityLoseIntactRows(t *testing.T) {
+	t.Parallel()
+	c, _ := damageSparseTables(t, false)
 	var symptom error
 	c.waitUntil(func() error {
 		result := c.processes[0].Read(c.newContext(), []*pb.ReadRequest{{Scan: &pb.ScanRange{Start: []byte("a"), Limit: 1}}})[0]

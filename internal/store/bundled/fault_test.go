@@ -277,6 +277,7 @@ func TestDamagedDirectoryIsRebuilt(t *testing.T) {
 		},
 		"corrupt identity": func(t *testing.T, config *Config) { overwriteFile(t, config, datadir.IdentityFileName) },
 		"corrupt tables": func(t *testing.T, config *Config) {
+			removeParityFiles(t, config)
 			names, err := config.FS.List(config.FS.PathJoin(config.Dir, datadir.StorageDirectoryName))
 			require.NoError(t, err)
 			for _, name := range names {

@@ -73,8 +73,8 @@ func TestKnownIssueBlockLostOnAllCopiesAffectsOtherWork(t *testing.T) {
 	knownissue.ExpectFailure(t, issueID, err)
 }
 
-func TestKnownIssuePositionLostOnAllCopiesLosesAllRows(t *testing.T) {
-	t.Parallel()
+// removePositionTables restarts a single store with only the table that has the marked rows.
+func removePositionTables(t *testing.T, hasParity bool) (*testCluster, *workload) {
 	c := startCluster(t, clusterShape{processCount: 1, replicaCount: 1, configure: useLogUntilDurable})
 	w, process := c.startWorkload(), c.processes[0]
 	w.writeMarkedRows()
@@ -86,7 +86,24 @@ func TestKnownIssuePositionLostOnAllCopiesLosesAllRows(t *testing.T) {
 			require.NoError(t, process.config.FS.Remove(path))
 		}
 	}
+	if !hasParity {
+		removeParityFiles(t, &process.config)
+	}
 	c.start(process)
+	return c, w
+}
+
+func TestPositionLostOnAllCopiesIsRestored(t *testing.T) {
+	t.Parallel()
+	c, w := removePositionTables(t, true)
+	c.waitUntilRepaired()
+	w.checkAll()
+}
+
+func TestKnownIssuePositionWithoutParityLosesAllRows(t *testing.T) {
+	t.Parallel()
+	c, _ := removePositionTables(t, false)
+	process := c.processes[0]
 	var symptom error
 	for deadline := time.Now().Add(knownIssueTimeout); time.Now().Before(deadline); time.Sleep(testPollInterval) {
 		result := process.Read(c.newContext(), []*pb.ReadRequest{storetest.NewKeyRequest(getMarkedKey(0))})[0]

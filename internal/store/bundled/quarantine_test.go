@@ -1,11 +1,13 @@
 package bundled
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
@@ -39,6 +41,7 @@ func TestDamagedStorageIsKeptUntilItsReplacementIsDurable(t *testing.T) {
 	expected := slices.DeleteFunc(listFiles(t, &damaged.config, datadir.StorageDirectoryName), func(name string) bool {
 		return !strings.HasSuffix(name, ".sst")
 	})
+	removeParityFiles(t, &damaged.config)
 	for _, name := range expected {
 		overwriteFile(t, &damaged.config, damaged.config.FS.PathJoin(datadir.StorageDirectoryName, name))
 	}
@@ -52,5 +55,48 @@ func TestDamagedStorageIsKeptUntilItsReplacementIsDurable(t *testing.T) {
 	c.start(c.processes[2])
 	c.waitUntil(func() error { return checkQuarantineCount(t, damaged, 0) })
 	c.waitUntilSettled(1)
+	w.checkAll()
+}
+
+// Pebble takes a damaged last record for an interrupted write, and deletes the tables that it adds.
+func TestTablesOfDamagedManifestAreKeptUntilTheyAreReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, defaultLayout)
+	w, damaged := c.startWorkload(), c.processes[0]
+	w.applyBatches(5)
+	w.checkpointAll()
+	for _, process := range c.processes {
+		c.stop(process)
+	}
+	var tables []string
+	for _, name := range listFiles(t, &damaged.config, datadir.StorageDirectoryName) {
+		disk := damaged.config.FS
+		switch path := disk.PathJoin(damaged.config.Dir, datadir.StorageDirectoryName, name); {
+		case strings.HasSuffix(name, ".sst"):
+			tables = append(tables, name)
+		case strings.HasPrefix(name, "mirror-"):
+			require.NoError(t, disk.Remove(path))
+		case strings.HasPrefix(name, "MANIFEST-"):
+			info, err := disk.Stat(path)
+			require.NoError(t, err)
+			file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte("damage"), info.Size()-8)
+			require.NoError(t, errors.Join(err, file.Close()))
+		}
+	}
+
+	c.start(damaged)
+	c.waitUntil(func() error {
+		if damaged.cluster.GetView().Local.GetStoredPosition() == nil {
+			return errors.New("storage is not open")
+		}
+		return nil
+	})
+	require.Subset(t, listFiles(t, &damaged.config, datadir.QuarantinePrefix+"1"), tables)
+
+	c.start(c.processes[1])
+	c.start(c.processes[2])
+	c.waitUntilRepaired()
 	w.checkAll()
 }

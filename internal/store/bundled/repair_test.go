@@ -116,9 +116,15 @@ func findTables(t *testing.T, process *testProcess, marker []byte) map[string]in
 	return offsets
 }
 
+// removeParityFiles leaves the tables of a stopped process as an earlier release does, so that it cannot restore them.
+func removeParityFiles(t *testing.T, config *Config) {
+	require.NoError(t, config.FS.RemoveAll(config.FS.PathJoin(config.Dir, datadir.StorageDirectoryName, "staging")))
+}
+
 // damageBlocks changes each occurrence of marker in the table files of a stopped process, and returns
-// their number.
+// their number. It removes the parity files.
 func damageBlocks(t *testing.T, process *testProcess, marker []byte) int {
+	removeParityFiles(t, &process.config)
 	offsets := findTables(t, process, marker)
 	for path, offset := range offsets {
 		file, err := process.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)

@@ -57,6 +57,7 @@ func TestRepairRebuildsTheExpiryIndexAroundDamagedRows(t *testing.T) {
 		paths = append(paths, e.getTablePath(slices.Concat(levels...)[0].BackingSSTNum))
 	}
 	require.NoError(t, e.Close())
+	removeParityFiles(t, disk)
 	for _, path := range paths {
 		rewriteFile(t, disk, path, flipByte(50))
 	}

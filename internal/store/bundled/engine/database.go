@@ -125,13 +125,13 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 	return nil
 }
 
-// clearStagingDirectory creates that directory, or removes all of its entries except keptName.
+// clearStagingDirectory creates that directory, or removes all of its entries except keptName and parity files.
 func (e *Engine) clearStagingDirectory(keptName string) error {
 	if err := e.fs.MkdirAll(e.getStagingDirectory(), 0o700); err != nil {
 		return err
 	}
 	names, err := e.fs.List(e.getStagingDirectory())
-	for _, name := range names {
+	for _, name := range e.omitParityInUse(names) {
 		if name != keptName {
 			err = errors.Join(err, e.fs.RemoveAll(e.fs.PathJoin(e.getStagingDirectory(), name)))
 		}

@@ -86,6 +86,7 @@ func TestRepairRebuildsTheExpiryIndex(t *testing.T) {
 	table := slices.Concat(levels...)[0]
 	path := e.getTablePath(table.BackingSSTNum)
 	require.NoError(t, e.Close())
+	removeParityFiles(t, disk)
 	for name, damage := range map[string]func(*vfs.MemFS) error{
 		"missing file": func(damaged *vfs.MemFS) error { return damaged.Remove(path) },
 		"damaged block": func(damaged *vfs.MemFS) error {

@@ -103,7 +103,11 @@ type Engine struct {
 	// isAbandoned is set once changes of the manifest no longer reach the disk (manifest.go).
 	isAbandoned atomic.Bool
 	// isExcising is set while a repair removes a span.
-	isExcising   atomic.Bool
+	isExcising atomic.Bool
+	// restoredTables says for the path of each table that a repair has tried to restore whether it is intact now.
+	restoredTables map[string]bool
+	// parityMutex orders the removal of tables with the parity files that a scrub writes.
+	parityMutex  sync.RWMutex
 	readFailures failureTracker
 	tableReads   readTimer
 
@@ -185,7 +189,10 @@ func OpenContext(ctx context.Context, options Options) (*Engine, error) {
 
 func (e *Engine) open(ctx context.Context) error {
 	stopCancellation := context.AfterFunc(ctx, e.endLifetime)
-	err := e.openDatabase()
+	err := e.checkManifest()
+	if err == nil {
+		err = e.openDatabase()
+	}
 	if isCanceled := !stopCancellation(); err != nil {
 		return err
 	} else if isCanceled {

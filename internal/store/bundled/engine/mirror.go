@@ -1,11 +1,13 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -17,6 +19,8 @@ const (
 	manifestPrefix = "MANIFEST-"
 	mirrorPrefix   = "mirror-"
 )
+
+var errIncompleteManifest = errors.New("the manifest has invalid bytes")
 
 // getMirrorPath returns "" unless path is that of a manifest.
 func getMirrorPath(fs vfs.FS, path string) string {
@@ -69,7 +73,7 @@ func (e *Engine) restoreManifests() error {
 		}
 		mirrorPath, path := fs.PathJoin(directory, mirrorName), fs.PathJoin(directory, mirrorName[len(mirrorPrefix):])
 		recordCount, _ := countRecords(fs, path)
-		if mirrorCount, isIntact := countRecords(fs, mirrorPath); isIntact && mirrorCount > recordCount {
+		if mirrorCount, err := countRecords(fs, mirrorPath); err == nil && mirrorCount > recordCount {
 			e.options.Logger.Warn("replacing an incomplete manifest with its mirror", "path", path)
 			if err := fs.Rename(mirrorPath, path); err != nil {
 				return err
@@ -79,20 +83,44 @@ func (e *Engine) restoreManifests() error {
 	return nil
 }
 
-// countRecords returns the number of leading records that can be read at path, and whether the file ends after them.
-func countRecords(fs vfs.FS, path string) (recordCount int, isIntact bool) {
-	file, err := fs.Open(path)
-	if err != nil {
-		return 0, false
+// checkManifest returns an ErrCorrupt if neither the current manifest nor its mirror can be read to its end. Pebble
+// would take the damage for an interrupted write, and delete the tables of all later records. Repair lets it do so, after
+// the caller has set them aside.
+func (e *Engine) checkManifest() error {
+	fs := e.options.FS
+	// pebble.Open reports all other errors.
+	description, _ := pebble.Peek(e.options.Dir, fs)
+	if description == nil || !description.Exists {
+		return nil
 	}
-	defer file.Close()
-	for records := record.NewReader(file, 0); ; recordCount++ {
-		next, err := records.Next()
-		if err != nil {
-			return recordCount, errors.Is(err, io.EOF)
+	path := description.ManifestFilename
+	recordCount, err := countRecords(fs, path)
+	if !errors.Is(err, errIncompleteManifest) {
+		return nil
+	}
+	if mirrorCount, mirrorErr := countRecords(fs, getMirrorPath(fs, path)); mirrorErr == nil && mirrorCount >= recordCount {
+		return nil
+	}
+	return ErrCorrupt.Withf("storage is corrupt: %s: %w after record %d", path, err, recordCount)
+}
+
+// countRecords returns the number of leading records that can be read at path, and errIncompleteManifest if other bytes
+// follow them.
+func countRecords(fs vfs.FS, path string) (recordCount int, _ error) {
+	content, err := readWholeFile(fs, path)
+	if err != nil {
+		return 0, err
+	}
+	for records := record.NewReader(bytes.NewReader(content), 0); ; recordCount++ {
+		if records.Offset() == int64(len(content)) {
+			return recordCount, nil
 		}
-		if _, err := io.Copy(io.Discard, next); err != nil {
-			return recordCount, false
+		next, err := records.Next()
+		if err == nil {
+			_, err = io.Copy(io.Discard, next)
+		}
+		if err != nil {
+			return recordCount, errIncompleteManifest
 		}
 	}
 }

@@ -1,16 +1,12 @@
 package engine
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/seqkv/seqkv/internal/knownissue"
 )
 
 // listNames returns the sorted names in the directory of the engine that have prefix.
@@ -45,23 +41,17 @@ func TestMirrorsAreDeletedWithTheirManifests(t *testing.T) {
 	require.Len(t, listNames(t, e.options.FS, "mirror-"), len(listNames(t, e.options.FS, "MANIFEST-")))
 }
 
-func TestKnownIssueDamagedManifestWithoutMirrorDeletesTables(t *testing.T) {
+func TestDamagedManifestWithoutMirrorDeletesNoTable(t *testing.T) {
 	c := newStoredContent(t)
 	for _, name := range listNames(t, c.disk, "mirror-") {
 		require.NoError(t, c.disk.Remove(c.disk.PathJoin("storage", name)))
 	}
-	manifests := listNames(t, c.disk, "MANIFEST-")
-	rewriteFile(t, c.disk, c.disk.PathJoin("storage", manifests[len(manifests)-1]), flipByte(100))
-	tables := slices.DeleteFunc(listNames(t, c.disk, ""), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
-	if e, err := Open(Options{FS: c.disk, Dir: "storage", Logger: discardLogger}); !errors.Is(err, ErrCorrupt) {
-		require.NoError(t, err)
-		require.NoError(t, e.Close())
+	manifests, names := listNames(t, c.disk, "MANIFEST-"), listNames(t, c.disk, "")
+	for percent := range 101 {
+		rewriteFile(t, c.disk, c.disk.PathJoin("storage", manifests[len(manifests)-1]), flipByte(percent))
+		_, err := Open(Options{FS: c.disk, Dir: "storage", Logger: discardLogger})
+		require.ErrorIs(t, err, ErrCorrupt, "damage at %d%%", percent)
+		require.Equal(t, names, listNames(t, c.disk, ""))
+		rewriteFile(t, c.disk, c.disk.PathJoin("storage", manifests[len(manifests)-1]), flipByte(percent))
 	}
-	var symptom error
-	for _, name := range tables {
-		if len(listNames(t, c.disk, name)) == 0 {
-			symptom = fmt.Errorf("intact table %s was deleted", name)
-		}
-	}
-	knownissue.ExpectFailure(t, "manifest-without-mirror", symptom)
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"bufio"
 	"errors"
+	"io"
 	"strings"
 	"time"
 
@@ -69,7 +70,10 @@ func (f *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 		return nil, err
 	}
 	writer := &pacedWriter{file: file, fs: f, category: category, runStart: time.Now()}
-	return &bufferedFile{File: file, buffer: bufio.NewWriterSize(writer, writeBufferBytes)}, nil
+	table := &bufferedFile{File: file, engine: f.engine, path: name}
+	// The parity comes first, because vfs.File.Write may modify its argument.
+	table.buffer = bufio.NewWriterSize(io.MultiWriter(&table.parity, writer), writeBufferBytes)
+	return table, nil
 }
 
 type pacedWriter struct {
@@ -131,10 +135,13 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 	return length, err
 }
 
-// bufferedFile is a file that is only appended to.
+// bufferedFile is a table file that is only appended to.
 type bufferedFile struct {
 	vfs.File
 	buffer *bufio.Writer
+	engine *Engine
+	path   string
+	parity parityEncoder
 }
 
 func (f *bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
@@ -157,4 +164,10 @@ func (f *bufferedFile) SyncTo(length int64) (isFullSync bool, err error) {
 	return f.File.SyncTo(length)
 }
 
-func (f *bufferedFile) Close() error { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+func (f *bufferedFile) Close() error {
+	err := errors.Join(f.buffer.Flush(), f.File.Close())
+	if err == nil {
+		f.engine.writeParity(f.path, &f.parity)
+	}
+	return err
+}

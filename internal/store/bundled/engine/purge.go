@@ -253,5 +253,5 @@ func (e *Engine) checkObsoleteTables(ctx context.Context, erasure store.Erasure)
 		return err
 	}
 	// A power loss must not bring a deleted file back.
-	return dirsync.Sync(e.options.FS, e.options.Dir)
+	return errors.Join(dirsync.Sync(e.options.FS, e.options.Dir), dirsync.Sync(e.options.FS, e.getStagingDirectory()))
 }

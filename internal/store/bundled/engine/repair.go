@@ -24,9 +24,9 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// Repair replaces the key span of a damaged table file, in all levels, with what can still be read
-// there. The result is an intact database that lacks the keys around each damaged block. See
-// journal/storage-repair.md.
+// Repair restores a damaged table file from its parity (parity.go). If that is impossible, it replaces the key span of
+// the file, in all levels, with what can still be read there. The result is an intact database that lacks the keys around
+// each damaged block. See journal/storage-repair.md.
 
 // errSpanExtended means that damage was found in a table that reaches beyond the span.
 var errSpanExtended = errors.New("the span of the repair was extended")
@@ -50,7 +50,7 @@ type LossRecorder func(metadata []byte, loss Loss) ([]byte, error)
 // ErrCorrupt if the damage is not in a table file or the position is lost.
 func Repair(ctx context.Context, options Options, cause error, recordLoss LossRecorder) error {
 	options.FS, options.Logger = cmp.Or(options.FS, vfs.Default), cmp.Or(options.Logger, slog.Default())
-	e := &Engine{options: options, cache: rowcache.New(true, nil)}
+	e := &Engine{options: options, cache: rowcache.New(true, nil), restoredTables: map[string]bool{}}
 	e.readFailures.isRepairing = errors.Is(cause, ErrUnreadable)
 	e.lifetime, e.endLifetime = context.WithCancel(ctx)
 	defer e.endLifetime()
@@ -58,22 +58,32 @@ func Repair(ctx context.Context, options Options, cause error, recordLoss LossRe
 	if err := e.createMissingTables(); err != nil {
 		return classifyError(err)
 	}
-	if err := e.openDatabase(e.configureRepair); err != nil {
-		return classifyError(err)
+	for {
+		if err := e.openDatabase(e.configureRepair); err != nil {
+			return classifyError(err)
+		}
+		err := e.clearStagingDirectory("")
+		if err == nil {
+			err = e.repairTables(cause, recordLoss)
+		}
+		if closeErr := e.db.Close(); closeErr != nil || !errors.Is(err, errTableRestored) {
+			return errors.Join(classifyError(err), closeErr)
+		}
 	}
-	err := e.clearStagingDirectory("")
-	if err == nil {
-		err = e.repairTables(cause, recordLoss)
-	}
-	return errors.Join(classifyError(err), e.db.Close())
 }
 
 func (e *Engine) repairTables(cause error, recordLoss LossRecorder) error {
 	var damagedPaths []string
-	if path := findDamagedPath(cause); path != "" {
+	if path := findDamagedPath(cause); path != "" && !e.restoredTables[path] {
 		damagedPaths = append(damagedPaths, path)
 	}
-	for isRepaired := false; ; isRepaired = true {
+	for path, isIntact := range e.restoredTables {
+		if !isIntact {
+			damagedPaths = append(damagedPaths, path)
+		}
+	}
+	// Opening Pebble has replaced an incomplete manifest.
+	for isRepaired := len(e.restoredTables) > 0 || errors.Is(cause, errIncompleteManifest); ; isRepaired = true {
 		tables, err := e.listTables()
 		if err != nil {
 			return err
@@ -130,8 +140,9 @@ func (e *Engine) createMissingTables() error {
 		for info := range level.All() {
 			path := e.getTablePath(info.TableBacking.DiskFileNum)
 			if _, statErr := e.fs.Stat(path); errors.Is(statErr, fs.ErrNotExist) && err == nil {
+				// e.fs would replace the parity file.
 				var file vfs.File
-				if file, err = e.fs.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+				if file, err = e.options.FS.Create(path, vfs.WriteCategoryUnspecified); err == nil {
 					err = file.Close()
 				}
 			}
@@ -149,7 +160,7 @@ func (e *Engine) findDamagedSpan(tables map[string]storedTable, damagedPaths []s
 		}
 		if slices.Contains(damagedPaths, path) || info.Size() < max(stored.size, 1) ||
 			(stored.size != 0 && info.Size() > stored.size) {
-			return stored.span, nil
+			return stored.span, e.restoreTable(path)
 		}
 	}
 	return keySpan{}, nil
@@ -164,7 +175,7 @@ func (e *Engine) searchDamagedSpan(tables map[string]storedTable, cause error) (
 	} {
 		for path, stored := range tables {
 			if err := e.readTable(e.lifetime, path, rate.NewLimiter(rate.Inf, 0), verify); pebble.IsCorruptionError(err) {
-				return stored.span, nil
+				return stored.span, e.restoreTable(path)
 			} else if err != nil {
 				return keySpan{}, err
 			}
@@ -194,7 +205,7 @@ func (r *spanRewrite) run(recordLoss LossRecorder) error {
 	defer r.files.removeFiles()
 	position, _, err := e.readPosition()
 	if err != nil {
-		return err
+		return cmp.Or(e.restoreTable(findDamagedPath(err)), err)
 	}
 	if err := r.verifyAdjacentTables(); err != nil {
 		return err
@@ -261,8 +272,12 @@ func (s keySpan) contains(other keySpan) bool {
 	return !rowcache.IsBelow(other.start, s.start) && !rowcache.IsBelow(s.end, other.end)
 }
 
-// extendSpan returns errSpanExtended if cause reports a table that was not within r.span.
+// extendSpan returns errTableRestored if cause reports a table that can be restored, and otherwise errSpanExtended if
+// that was not within r.span.
 func (r *spanRewrite) extendSpan(cause error) error {
+	if err := r.engine.restoreTable(findDamagedPath(cause)); err != nil {
+		return err
+	}
 	stored, isFound := r.tables[findDamagedPath(cause)]
 	if !isFound || r.span.contains(stored.span) {
 		return nil

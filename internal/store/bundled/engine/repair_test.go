@@ -24,9 +24,10 @@ const unlimitedRate = 1 << 40
 
 // storedContent is a closed engine with tables in several levels, and what it must contain.
 type storedContent struct {
-	disk           *vfs.MemFS
-	position       Position
-	rows, outcomes map[string][]byte
+	// disk has no parity files, so a repair drops what is damaged.
+	disk, diskWithParity *vfs.MemFS
+	position             Position
+	rows, outcomes       map[string][]byte
 	// paths are the table files by descending size.
 	paths []string
 }
@@ -69,6 +70,8 @@ func newStoredContent(t *testing.T) *storedContent {
 		func(a, b string) int { return int(tables[b].size - tables[a].size) },
 	)
 	require.NoError(t, e.Close())
+	c.diskWithParity = c.disk.CrashClone(vfs.CrashCloneCfg{})
+	removeParityFiles(t, c.disk)
 	return c
 }
 
@@ -227,6 +230,7 @@ func newOverlappingTables(t *testing.T) (disk *vfs.MemFS, older, newer string) {
 		}
 	}
 	require.NoError(t, e.Close())
+	removeParityFiles(t, disk)
 	return disk, older, newer
 }
 

@@ -35,7 +35,7 @@ func (e *Engine) Scrub(ctx context.Context, bytesPerSecond int64) error {
 	var lastErr error
 	// The order of a map is random, so a process that restarts before the end still covers all files.
 	for path := range tables {
-		switch err := e.reportError(e.verifyTable(ctx, path, limiter)); {
+		switch err := e.reportError(e.scrubTable(ctx, path, limiter)); {
 		case ctx.Err() != nil && !errors.Is(err, ErrCorrupt):
 			return txn.AsError(ctx.Err())
 		case errors.Is(err, ErrCorrupt):
