@@ -88,12 +88,28 @@ func (d *Store) importCopy(extent *clusterpb.Extent, missing topology.ExtentSet)
 	}
 	d.setCopySet(newCopySet(d.copies.Load().served, extent))
 	job := &importer{Store: d, extent: extent, maxVersion: d.getMaxVersion(), pending: engine.Loss{
-		Rows: []txn.Range{topology.GetRange(extent)}, Outcomes: []txn.Range{{Start: roundUpToID(nil)}},
+		Rows: []txn.Range{topology.GetRange(extent)}, Outcomes: []txn.Range{d.findDecidedIDs()},
 	}}
 	if topology.FindExtent(d.prefetch.complete, extent) != nil || extent.SlotStart == extent.SlotEnd {
 		job.pending.Outcomes = nil
 	}
 	return job.runCopy(missing)
+}
+
+// findDecidedIDs returns a range with the IDs of all applied batches. The log supplies every other outcome of an extent
+// that is being applied. Without that bound, an import would never end while outcomes are added faster than it copies.
+func (d *Store) findDecidedIDs() txn.Range {
+	ids := txn.Range{Start: roundUpToID(nil)}
+	for applied := d.engine.GetApplied(); ; {
+		if state := d.config.Cluster.GetState(); state.Sequence >= applied.Sequence && state.Version >= applied.Version {
+			// Any ID of the next millisecond is above them.
+			end := txn.NewID(max(state.MaxIdTime, state.RestoreTime) + time.Millisecond.Microseconds())
+			ids.End = end[:]
+			return ids
+		} else if !wakeup.Sleep(d.ctx, timing.MinRetryDelay) {
+			return ids
+		}
+	}
 }
 
 // runCopy returns an error only if the engine has failed. It gives up if the topology no longer

@@ -5,6 +5,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -79,6 +80,8 @@ func (j *importer) startPrefetch(missing topology.ExtentSet) {
 	}
 	if len(j.prefetched) > 0 {
 		j.setPrefetchedExtents(j.prefetch.applied.Merge(j.prefetched...), newCopySet(j.copies.Load().served, j.extent))
+		// The log supplies their outcomes only from now on.
+		j.pending.Outcomes = []txn.Range{j.findDecidedIDs()}
 	}
 }
 

@@ -6,10 +6,14 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // maxLagSamples limits the samples of a process whose storage has stopped.
 const maxLagSamples = 1024
+
+// steadyLagDuration is the time after which a lag of up to timing.WarningDelay is not expected to shrink any more.
+const steadyLagDuration = 5 * time.Second
 
 type lagSample struct {
 	time     time.Time
@@ -37,16 +41,20 @@ func (m *Manager) AddToReport(report *clusterpb.Report, now time.Time) (isWarmin
 		report.Replays = *replays
 	}
 	lostRanges.Set(float64(len(loss.GetRows()) + len(loss.GetOutcomes())))
-	if lag := m.measureLag(
-		now,
-		report.AppliedSequence,
-	); data.hasCaughtUp.Load() ||
-		(lag <= membership.TickInterval && data.hasReplayed()) {
+	if lag := m.measureLag(now, report.AppliedSequence); data.hasCaughtUp.Load() || data.isCatchUpComplete(now, lag) {
 		data.hasCaughtUp.Store(true)
 		report.Lag = lag.Microseconds()
 		storageLag.Set(lag.Seconds())
 	}
 	return data.engine.IsWarming()
+}
+
+// isCatchUpComplete reports whether d has reached the head of the log, or follows it at a tolerable distance.
+func (d *Store) isCatchUpComplete(now time.Time, lag time.Duration) bool {
+	if d.lastBacklogTime.IsZero() || lag > timing.WarningDelay {
+		d.lastBacklogTime = now
+	}
+	return d.hasReplayed() && (lag <= membership.TickInterval || now.Sub(d.lastBacklogTime) >= steadyLagDuration)
 }
 
 // measureLag returns the time since the first batch after appliedSequence became known.

@@ -47,6 +47,8 @@ type Store struct {
 	startSequence  uint64
 	hasCaughtUp    atomic.Bool
 	importProgress atomic.Pointer[clusterpb.ImportReport]
+	// lastBacklogTime belongs to isCatchUpComplete.
+	lastBacklogTime time.Time
 	// replays is nil unless recoverShards waits for the other members.
 	replays atomic.Pointer[[]*clusterpb.ReplayReport]
 	// completeSequence is the first batch whose snapshot has all of a restore: zero without a
