@@ -19,8 +19,11 @@ import (
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/knownissue"
+	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
+	"github.com/seqkv/seqkv/test/proxy"
+	"github.com/seqkv/seqkv/test/workload"
 )
 
 // recoveryKeyCount is the number of keys that commitKeys writes, each in a batch of its own.
@@ -230,24 +233,50 @@ func TestStoreWithDiscardedCommitsStopsOnReturn(t *testing.T) {
 	}
 }
 
-// An old copy of a disk counts as intact, and no running store has a later batch that would reveal it.
-func TestKnownIssueForcedRecoveryFromOldDiskReusesVersions(t *testing.T) {
-	t.Parallel()
+// recoverFromOldDisk forces the recovery of a store that is behind and one with an old disk, and returns an error if
+// versions are then used again. Unlike a copy of the files, a volume snapshot keeps their creation times.
+func recoverFromOldDisk(t *testing.T, isVolumeSnapshot, areNodesCutOff bool) error {
+	t.Helper()
 	cluster := startCluster(t, harness.Options{})
 	rolledBack, behind := cluster.Stores[0], cluster.Stores[2]
 	oldDisk := copyDisk(t, cluster, rolledBack)
 	behind.Kill()
 	lost := commitKeys(t, cluster, "lost/")
 	killAll(cluster.Stores)
+	if isVolumeSnapshot {
+		require.NoError(t, os.Rename(filepath.Join(rolledBack.DataDirectory, "origin"), filepath.Join(oldDisk, "origin")))
+	}
+	heal := cluster.Network.AddRule(proxy.Rule{Matches: func(link proxy.Link) bool {
+		return areNodesCutOff &&
+			slices.ContainsFunc(cluster.Clients, func(client *workload.Client) bool { return client.Name == link.From })
+	}})
 	startFromDisk(t, rolledBack, oldDisk)
 	require.NoError(t, behind.Start())
 	require.NoError(t, runPrintedRecovery(t, cluster, behind))
-
-	var symptom error
+	heal()
 	if version := read(t, cluster.Clients[0], "key").Version; version < lost.Version {
-		symptom = fmt.Errorf("the cluster continues at version %d, but had acknowledged version %d", version, lost.Version)
+		return fmt.Errorf("the cluster continues at version %d, but had acknowledged version %d", version, lost.Version)
 	}
-	knownissue.ExpectFailure(t, "suspect-1", symptom)
+	return nil
+}
+
+func TestForcedRecoveryFromCopiedDirectoryStartsNewHistory(t *testing.T) {
+	t.Parallel()
+	if platform.ReadBirthTime(createDirectory(t)) == 0 {
+		t.Skip("the file system reports no creation times")
+	}
+	require.NoError(t, recoverFromOldDisk(t, false, true))
+}
+
+func TestForcedRecoveryBehindRunningNodeStartsNewHistory(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, recoverFromOldDisk(t, true, false))
+}
+
+// Nothing that the stores can reach differs from a recovery that loses nothing.
+func TestKnownIssueForcedRecoveryFromVolumeSnapshotReusesVersions(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "suspect-1", recoverFromOldDisk(t, true, true))
 }
 
 // One shard is left only at the end of the surviving log, and the other only at a later batch.

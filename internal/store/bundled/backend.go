@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/lane"
@@ -51,6 +52,8 @@ type Backend struct {
 	router     *router.Router
 	controller *admin.Controller
 	cpuMeter   flow.CPUMeter
+	// clientVersion is Report.ClientVersion.
+	clientVersion atomic.Uint64
 }
 
 var _ store.Backend = (*Backend)(nil)
@@ -79,6 +82,7 @@ func Open(config Config) (*Backend, error) {
 	if err := b.replicas.Place(b.ctx, stored); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
+	config.Endpoint.CheckHello = b.observeHello
 	config.Endpoint.Handle(transport.ServiceName, b.serveConnection)
 	b.tasks.Go(b.runMonitor)
 	b.tasks.Go(b.runPlacement)
@@ -128,6 +132,17 @@ func (b *Backend) createParts() {
 		MeasureUsage: b.shards.MeasureUsage, BalanceInterval: config.BalanceInterval,
 		MinShardBytes: config.MinShardBytes, PartitionRate: config.PartitionRate,
 	})
+}
+
+// observeHello records the version that a client has received, which reveals an old disk to a forced recovery.
+func (b *Backend) observeHello(hello *pb.Hello) error {
+	// A store without a cluster accepts the clients of any.
+	if hello.ClusterId == b.config.Endpoint.GetClusterID() {
+		for known := b.clientVersion.Load(); known < hello.ConfirmedVersion; known = b.clientVersion.Load() {
+			b.clientVersion.CompareAndSwap(known, hello.ConfirmedVersion)
+		}
+	}
+	return nil
 }
 
 // getFilters returns the write filters for speculative reads, or nil while there are no such reads.

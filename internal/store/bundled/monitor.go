@@ -50,7 +50,7 @@ func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *cluste
 		IsStopping: b.cluster.IsStopping(), IsStopRequested: b.cluster.IsStopRequested(),
 		Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
 		HasFeed: b.retention.HasFeed(), Zone: b.config.Zone, CpuDelay: b.cpuMeter.GetDelay().Microseconds(),
-		EnqueuedBytes: b.enqueuer.GetEnqueuedBytes(),
+		EnqueuedBytes: b.enqueuer.GetEnqueuedBytes(), ClientVersion: b.clientVersion.Load(),
 	}
 	logProblem := cmp.Or(b.replicas.AddToReport(report, layout, now), b.describeMissingFiles(layout))
 	b.router.AddToReport(report, now)
@@ -82,6 +82,7 @@ func (b *Backend) startClock(now, leaderSince time.Time) time.Time {
 // anything acts on it, so that the replay of an old log cannot delete what a newer one assigned.
 func (b *Backend) runPlacement() {
 	identity, mayHaveObsoleteLogs := &identityKeeper{Backend: b}, true
+	isCopy, isMarked := b.directory.IsCopy(), false
 	for wakeup.Wait(b.ctx, b.placementSignal, timing.MaintenanceInterval) {
 		b.directory.MeasureUsage()
 		isConfirmed, err := identity.adoptTopology()
@@ -97,6 +98,10 @@ func (b *Backend) runPlacement() {
 				slog.Warn("cannot delete a log that has moved away", "error", err)
 			}
 			mayHaveObsoleteLogs = err != nil
+		}
+		// A copy that has caught up is as good as the original. The log reports the faults of this disk.
+		if local := b.replicas.GetReplica(0); !isMarked && layout != nil && (!isCopy || (local != nil && local.IsCurrent())) {
+			isMarked = b.directory.MarkOriginal() == nil
 		}
 	}
 }

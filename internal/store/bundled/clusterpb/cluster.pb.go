@@ -1463,8 +1463,10 @@ type Report struct {
 	HasSlowTables bool `protobuf:"varint,143,opt,name=has_slow_tables,json=hasSlowTables,proto3" json:"has_slow_tables,omitempty"`
 	// Present from the opening of storage until it may apply batches.
 	StoredPosition *StoredPosition `protobuf:"bytes,120,opt,name=stored_position,json=storedPosition,proto3" json:"stored_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The highest Hello.confirmed_version that the sender has received. Earlier releases send zero.
+	ClientVersion uint64 `protobuf:"varint,121,opt,name=client_version,json=clientVersion,proto3" json:"client_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1810,6 +1812,13 @@ func (x *Report) GetStoredPosition() *StoredPosition {
 		return x.StoredPosition
 	}
 	return nil
+}
+
+func (x *Report) GetClientVersion() uint64 {
+	if x != nil {
+		return x.ClientVersion
+	}
+	return 0
 }
 
 // ReplayReport describes the rows that a process has in an extent after it has applied the retained log to them.
@@ -3314,7 +3323,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\x12!\n" +
 	"\frestore_time\x18\x04 \x01(\x03R\vrestoreTime\x122\n" +
-	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\"\xeb\r\n" +
+	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\"\x92\x0e\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3365,7 +3374,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x17unreachable_shard_count\x18\x8d\x01 \x01(\rH\x00R\x15unreachableShardCount\x88\x01\x01\x12-\n" +
 	"\x12table_read_latency\x18\x8e\x01 \x01(\x03R\x10tableReadLatency\x12'\n" +
 	"\x0fhas_slow_tables\x18\x8f\x01 \x01(\bR\rhasSlowTables\x12I\n" +
-	"\x0fstored_position\x18x \x01(\v2 .seqkv.cluster.v1.StoredPositionR\x0estoredPositionB\x1a\n" +
+	"\x0fstored_position\x18x \x01(\v2 .seqkv.cluster.v1.StoredPositionR\x0estoredPosition\x12%\n" +
+	"\x0eclient_version\x18y \x01(\x04R\rclientVersionB\x1a\n" +
 	"\x18_unreachable_shard_countJ\x04\b\"\x10#R\vqueue_delay\"\xe9\x01\n" +
 	"\fReplayReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1a\n" +

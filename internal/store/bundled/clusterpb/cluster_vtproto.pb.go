@@ -474,6 +474,7 @@ func (m *Report) CloneVT() *Report {
 	r.TableReadLatency = m.TableReadLatency
 	r.HasSlowTables = m.HasSlowTables
 	r.StoredPosition = m.StoredPosition.CloneVT()
+	r.ClientVersion = m.ClientVersion
 	if rhs := m.State; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.State }); ok {
 			r.State = vtpb.CloneVT()
@@ -1876,6 +1877,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if !this.StoredPosition.EqualVT(that.StoredPosition) {
+		return false
+	}
+	if this.ClientVersion != that.ClientVersion {
 		return false
 	}
 	if len(this.StalledPeers) != len(that.StalledPeers) {
@@ -3850,6 +3854,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
+	}
+	if m.ClientVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientVersion))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.StoredPosition != nil {
 		size, err := m.StoredPosition.MarshalToSizedBufferVT(dAtA[:i])
@@ -6124,6 +6135,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.StoredPosition != nil {
 		l = m.StoredPosition.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClientVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClientVersion))
 	}
 	if len(m.StalledPeers) > 0 {
 		for _, s := range m.StalledPeers {
@@ -10412,6 +10426,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientVersion", wireType)
+			}
+			m.ClientVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StalledPeers", wireType)
@@ -17337,6 +17370,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientVersion", wireType)
+			}
+			m.ClientVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StalledPeers", wireType)

@@ -56,7 +56,7 @@ type replica struct {
 	needsRecovery bool
 	// wasForced reports that a recovery has continued without the entries of some replicas.
 	wasForced bool
-	// isIncomplete reports that the replica started with an empty or damaged log, and has not recovered since.
+	// isIncomplete reports that the replica started with an empty, damaged or copied log, and has not recovered since.
 	isIncomplete bool
 	refusesLoss  bool
 	id           uint64

@@ -53,6 +53,8 @@ type Config struct {
 	HasPairCommit bool
 	// RefusesLoss makes Log.ForceRecovery return ErrLossRefused instead of continuing without committed entries.
 	RefusesLoss bool
+	// IsCopy says that the files in Dir are copies, so that a forced recovery must not take them for complete.
+	IsCopy bool
 	// DemotionDelay is how long the other voters must have lost a voter before it is demoted, and at
 	// least 3 s. Zero means that only a planned stop causes a demotion.
 	DemotionDelay time.Duration

@@ -76,9 +76,13 @@ func (r *Replica) commitFirstRecord(ctx context.Context, data record, term uint6
 	}
 }
 
-// isBehindStores reports whether a running store has seen a record after end, as happens if a disk is an old copy.
+// isBehindStores reports whether a running store or one of its clients has seen a record after end, as happens if a
+// disk is an old snapshot.
 func isBehindStores(end *clusterpb.Snapshot, view *membership.View, known *pb.State) bool {
 	for _, report := range view.Reports {
+		if report.ClientVersion > end.State.Version {
+			return true
+		}
 		stored := report.StoredPosition
 		if store.IsDiscarded(end.State.Recovery, stored.GetSequence(), stored.GetVersion()) {
 			continue

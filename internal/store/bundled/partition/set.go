@@ -179,6 +179,8 @@ func (s *Set) openReplica(ctx context.Context, partition uint32, layout *cluster
 		// The freshness barrier needs the read index of partition 0.
 		HasPairCommit: partition != 0,
 		RefusesLoss:   partition != 0,
+		// The commit log reveals what any other partition lacks.
+		IsCopy:        partition == 0 && s.config.Directory.IsCopy(),
 		IsSpaceNeeded: s.config.Directory.IsFull,
 		CacheBytes:    s.config.GetCacheBytes(replicaCount),
 		DemotionDelay: s.config.DemotionDelay,

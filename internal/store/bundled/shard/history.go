@@ -39,10 +39,8 @@ func (d *Store) joinHistory() (partition.Head, error) {
 		return head, err
 	}
 	// An older state could lack the recovery that head follows.
-	for cluster.GetState().Version < head.Version {
-		if !wakeup.Sleep(d.ctx, timing.MinRetryDelay) {
-			return head, context.Cause(d.ctx)
-		}
+	if err := d.awaitStateVersion(head.Version); err != nil {
+		return head, err
 	}
 	if d.recovery = cluster.GetState().Recovery; store.IsDiscarded(d.recovery, position.Sequence, position.Version) {
 		return head, d.newDivergenceError(position.Sequence, position.Version)
@@ -55,7 +53,22 @@ func (d *Store) joinHistory() (partition.Head, error) {
 	return head, err
 }
 
+// awaitStateVersion waits until the known state of the commit log has reached version.
+func (d *Store) awaitStateVersion(version uint64) error {
+	for d.config.Cluster.GetState().Version < version {
+		if !wakeup.Sleep(d.ctx, timing.MinRetryDelay) {
+			return context.Cause(d.ctx)
+		}
+	}
+	return nil
+}
+
 func (d *Store) newDivergenceError(sequence, version uint64) error {
+	if !store.IsDiscarded(d.config.Cluster.GetState().GetRecovery(), sequence, version) {
+		return fmt.Errorf("batch %d with version %d is applied, but the commit log does not continue it, and no known "+
+			"forced recovery has discarded it; keep %q, which may have the only copy of acknowledged commits",
+			sequence, version, d.config.Directory.GetStoragePath())
+	}
 	return fmt.Errorf("batch %d with version %d is applied, but a forced recovery has continued the commit log without "+
 		"it; %q has the discarded commits: move the whole data directory away, and start the store with an empty one",
 		sequence, version, d.config.Directory.GetStoragePath())
@@ -65,6 +78,10 @@ func (d *Store) newDivergenceError(sequence, version uint64) error {
 func (d *Store) checkContinuity(batches []pb.Batch) error {
 	position := d.engine.GetApplied()
 	if batches[0].FirstVersion != position.Version+1 {
+		// A batch can arrive before the state that has its recovery.
+		if err := d.awaitStateVersion(batches[0].LastVersion); err != nil {
+			return err
+		}
 		return d.newDivergenceError(position.Sequence, position.Version)
 	}
 	for index := range batches {

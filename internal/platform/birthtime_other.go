@@ -1,0 +1,6 @@
+//go:build !linux
+
+package platform
+
+// ReadBirthTime returns zero, which means that the creation time of a file is unknown.
+func ReadBirthTime(string) int64 { return 0 }
