@@ -12,7 +12,7 @@
 - A read ignores a copy whose position is not in the history of the barrier's head.
 - A replica that lacks the record serves no log, and one that kept running through the recovery recovers before it follows the new leader.
 
-**What remains.** An old copy of a disk counts as intact. If it completes the majority, and no running store has seen a later record, versions are still used again. The stores cannot tell this from an intact majority. Only a jump at every forced recovery would cover it, and that would end the gap-free versions, watches and archive of a recovery that loses nothing. Emptying the suspect directory first avoids it. The same holds for a replica that was restarted halfway through the copy of its log. `TestKnownIssueForcedRecoveryFromOldDiskReusesVersions` shows it.
+**What remains.** An [old disk](forced-recovery-old-disk.md) can count as intact. The same holds for a replica that was restarted halfway through the copy of its log.
 
 **Tests.** `TestForcedRecoveryThatLosesCommitsStartsNewHistory` and the stopped store of `TestStoreWithDiscardedCommitsStopsOnReturn` fail without the fix. No test forces the restarted import or the check in reads.
 

@@ -23,7 +23,7 @@ Models noted these while reading the code or in single runs. None has been repro
 - suspect-23: a read error during a repair's excise, or EIO at a start, ends the store.
 - suspect-24: the disk reserve can be overshot, also by the sweep of a large expiry index.
 - suspect-25: without CPU, a call can outlast its 5 s. The history checker allows 8 s.
-- suspect-26: a store that is always behind never becomes ready, and an archive in a directory has no timeouts.
+- suspect-26: an archive in a directory has no timeouts.
 - suspect-27: five replicas that lose a zone of two may need an operator after a restart.
 - suspect-28: an automatic merge can end a long snapshot.
 - suspect-29: on PostgreSQL, a range delete of 10 million rows blocks the flush.
