@@ -155,7 +155,9 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 			listener.Addr()); err != nil {
 			return err
 		}
-		settings.endpoint.Address, settings.listener = settings.address, listener.(*net.TCPListener)
+		settings.endpoint.Address = settings.address
+		// The simulation has another type of listener, and runs no gateway.
+		settings.listener, _ = listener.(*net.TCPListener)
 		if app.ownsProcess {
 			// The threads are governed during the shutdown too.
 			go platform.GovernProcs(context.WithoutCancel(command.Context()))
