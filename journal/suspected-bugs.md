@@ -5,10 +5,7 @@ Models noted these while reading the code or in single runs. None has been repro
 ## Wrong answers
 
 - suspect-6: a restore under a clock that is behind, but after the backup, can reuse versions.
-- suspect-13: the fix of a race that could drop unexpired outcomes has no test.
-- suspect-16: while expiry is behind, the second read of a read-only transaction can return an expired key.
 - A copy that an earlier release left stale is a valid source of imports until it is replaced.
-- A process that takes cluster time from a long-isolated store whose clock is ahead may expire keys early.
 
 ## Limits of clients
 
@@ -22,12 +19,10 @@ Models noted these while reading the code or in single runs. None has been repro
 - suspect-22: a malformed batch from a faulty sequencer stops every copy.
 - suspect-23: a read error during a repair's excise, or EIO at a start, ends the store.
 - suspect-24: the disk reserve can be overshot, also by the sweep of a large expiry index.
-- suspect-25: without CPU, a call can outlast its 5 s. The history checker allows 8 s.
 - suspect-26: an archive in a directory has no timeouts.
 - suspect-27: five replicas that lose a zone of two may need an operator after a restart.
 - suspect-28: an automatic merge can end a long snapshot.
 - suspect-29: on PostgreSQL, a range delete of 10 million rows blocks the flush.
-- suspect-30: frequent failovers keep the outcome horizon behind.
 - suspect-31: in an upgrade, a node of b5e2587 loses requests to resend.
 - suspect-32: several errors have an imprecise reason.
 - A large commit that is slow to upload may fail with several endpoints.
