@@ -15,5 +15,5 @@ block `finalize` and make the status unhealthy, also on gateways of earlier rele
 
 **Cost.** One table and one protocol field, which earlier releases ignore, and one small query in each heartbeat. Not measured.
 
-**Not covered.** Gateways of earlier releases record no address. The address of a removed gateway still counts for its former
-cluster while nothing answers there.
+**Not covered.** Gateways of earlier releases record no address. The address of a removed gateway counts for its former
+cluster until [that sees another one there](postgres-reused-gateway-address.md).

@@ -3,6 +3,8 @@
 package test
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,4 +34,33 @@ func TestLastGatewayIdentifiesCluster(t *testing.T) {
 		require.NoError(t, gateway.Restart(t.Context()))
 	}
 	require.NoError(t, identifyCluster())
+}
+
+func TestGatewayRemovesAddressOfOtherCluster(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t,
+		harness.Options{Options: devcluster.Options{PostgresURL: pgtest.StartCluster(t).GetURL(), NodeCount: 1}})
+	status, err := cluster.GetStatus(t.Context())
+	require.NoError(t, err)
+	reused := cluster.Stores[:2]
+	reused[0].Kill()
+	for _, gateway := range reused {
+		gateway.Command = append(gateway.Command, "--postgres-schema=other", "--postgres-accept-lost-commits", status.ClusterId)
+		require.NoError(t, gateway.Restart(t.Context()))
+	}
+	old, err := client.Open(t.Context(),
+		client.Config{Endpoint: &wire.Endpoint{Name: "test"}, Addresses: cluster.StoreAddresses[2:]})
+	require.NoError(t, err)
+	defer old.Close()
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		status, err := old.GetStatus(ctx)
+		if err == nil && len(status.GatewayAddresses) > 1 {
+			return errors.New("the old cluster lists a reused address")
+		}
+		return err
+	}))
+	killAll(reused)
+	stores := client.New(client.Config{Endpoint: &wire.Endpoint{Name: "node"}, Addresses: cluster.StoreAddresses})
+	defer stores.Close()
+	require.ErrorContains(t, stores.IdentifyCluster(t.Context()), "no cluster has a majority")
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/postgres"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // gatewayGCPercent is below storeGCPercent because a gateway's heap turns over every few seconds,
@@ -46,6 +47,16 @@ func addPostgresFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 				// The steps of a restore do not stop the old cluster's archiver, which is named after its command.
 				return peer.ClusterId != "" && peer.ClusterId != config.AcceptLostCommits && peer.Name != "seqkv archive"
 			})
+		}
+		// Without a cluster ID, this endpoint does not keep a new gateway from creating its schema.
+		anonymous := &wire.Endpoint{Name: config.Name, ClientTLS: settings.endpoint.ClientTLS}
+		config.FetchClusterID = func(ctx context.Context, address string) string {
+			conn, err := anonymous.Dial(ctx, address, store.Service)
+			if err != nil {
+				return ""
+			}
+			conn.Close()
+			return conn.Peer.ClusterId
 		}
 		gateway, err := postgres.Open(ctx, config)
 		if err != nil {

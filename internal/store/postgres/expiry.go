@@ -13,11 +13,6 @@ import (
 // The rows table and the overlay hold keys in the form of store.PackValue. The expiry index is the
 // table expiries together with the entries of the segments.
 
-// expiryTableStatement creates a table that a schema of the first release lacks. Gateways of that release
-// do not refer to it, so it is no part of schemaVersion.
-const expiryTableStatement = `CREATE TABLE IF NOT EXISTS expiries (entry bytea PRIMARY KEY)
-	WITH (vacuum_truncate = off, toast.vacuum_truncate = off, autovacuum_vacuum_scale_factor = 0.01)`
-
 const (
 	insertExpiriesQuery = `INSERT INTO expiries SELECT unnest($1::bytea[]) ON CONFLICT DO NOTHING`
 	selectExpiriesQuery = `SELECT entry FROM expiries WHERE entry >= $1 AND entry < $2 ORDER BY entry LIMIT $3`

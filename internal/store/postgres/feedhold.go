@@ -15,10 +15,6 @@ import (
 // maxFeedBytes limits the log that is kept for change feeds.
 const maxFeedBytes = 1 << 30
 
-// feedMarkerStatement creates a flag that is 1 while the log is kept for change feeds. It is a sequence because
-// a new table would stop the subscribers of a publication of all tables. Earlier releases do not refer to it.
-const feedMarkerStatement = `CREATE SEQUENCE IF NOT EXISTS feed_marker MINVALUE 0;`
-
 // logCutoff selects the records that no change feed needs: those through position, and those before time.
 type logCutoff struct{ position, time int64 }
 

@@ -49,10 +49,13 @@ const deleteOutcomesQuery = `WITH deleted AS (
 	SELECT CASE WHEN count(*) = $3 THEN max(id_time) ELSE greatest($1, $2) END FROM deleted`
 
 // terminateFlushesQuery ends the transactions of generation $1, for which a claim would wait. No
-// timeout of the server ends one whose gateway was paused while it sent a statement.
+// timeout of the server ends one whose gateway was paused while it sent a statement. The query would
+// fail for a session that the role may not signal.
 const terminateFlushesQuery = `SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
 	WHERE locktype = 'advisory' AND mode = 'ShareLock' AND classid = 'checkpoint'::regclass AND objid = 0
-		AND datname = current_database() AND usename = session_user AND (SELECT generation FROM checkpoint) = $1`
+		AND datname = current_database() AND (SELECT generation FROM checkpoint) = $1
+		AND (pg_has_role(usesysid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))
+		AND (current_setting('is_superuser')::boolean OR NOT (SELECT rolsuper FROM pg_roles WHERE oid = usesysid))`
 
 // flusher writes segments to the tables while its gateway owns the checkpoint.
 //

@@ -68,6 +68,8 @@ type Config struct {
 	// FindClusterMember, if set, returns the handshake of a process that dials this gateway before ctx ends and
 	// already belongs to a cluster, or nil. Open then creates no schema.
 	FindClusterMember func(ctx context.Context) *pb.Hello
+	// FetchClusterID, if set, returns the cluster ID of the store process at address, or "" if none answers.
+	FetchClusterID func(ctx context.Context, address string) string
 	// WallClock defaults to time.Now. It sets cluster time only if no other gateway is running.
 	WallClock func() time.Time
 
@@ -200,7 +202,7 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 	g.appendError.set(errNoAppend)
 	for _, run := range []func(){
 		g.runRounds, g.runEntryAppender, g.runBatchAppender, g.runListener, g.runApplier, g.runKeyOrderer,
-		g.runHeartbeats, g.runFlusher, g.runLogCleaner, g.runTableUpgrade, g.runHostComparison,
+		g.runHeartbeats, g.runFlusher, g.runLogCleaner, g.runTableUpgrade, g.runHostComparison, g.runAddressChecks,
 	} {
 		g.goroutines.Go(run)
 	}

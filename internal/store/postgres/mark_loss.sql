@@ -13,6 +13,9 @@ BEGIN
         BEGIN
             RAISE 'PostgreSQL has lost confirmed commits' USING ERRCODE = 'SQ001';
         END $$;
+        -- Gateways may log in as different members of this role.
+        EXECUTE format('ALTER TABLE lost_commits OWNER TO %1$s; ALTER FUNCTION get_head() OWNER TO %1$s',
+            (SELECT relowner::regrole FROM pg_class WHERE oid = 'control'::regclass));
     END IF;
     INSERT INTO lost_commits AS known VALUES (current_setting('seqkv.gateway'),
         current_setting('seqkv.version')::bigint, current_setting('seqkv.time')::bigint)

@@ -139,7 +139,7 @@ func (g *Gateway) sendHeartbeat(s *session) error {
 			QueryRow(scanInto(&next.standbyNames, &next.autovacuum))
 		queueCheckpointQuery(batch, &next.checkpoint)
 		if g.membership.Load().startTime.IsZero() {
-			g.queueAddressRecord(batch)
+			queueAddressRecord(batch, g.config.Address, true)
 		}
 		batch.Queue(storeDecisionQuery, decision.GetPosition())
 		batch.Queue(selectAddressesQuery).QueryRow(scanInto(&next.recordedAddresses))

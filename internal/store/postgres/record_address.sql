@@ -1,4 +1,4 @@
--- Makes an address the last of the recorded ones. The arguments are seqkv.* settings.
+-- Makes an address the last of the recorded ones, or removes it. The arguments are seqkv.* settings.
 -- The list is a comment because a new table would stop the subscribers of a publication of all tables.
 DO $$
 DECLARE
@@ -7,8 +7,11 @@ DECLARE
 BEGIN
     PERFORM pg_advisory_xact_lock('advance_head'::regproc::oid::integer, 0);
     addresses := coalesce(obj_description('advance_head'::regproc, 'pg_proc'), '[]')::jsonb - address;
-    IF jsonb_array_length(addresses) >= current_setting('seqkv.max_count')::integer THEN
+    IF current_setting('seqkv.is_recorded')::boolean THEN
+        addresses := addresses || to_jsonb(address);
+    END IF;
+    IF jsonb_array_length(addresses) > current_setting('seqkv.max_count')::integer THEN
         addresses := addresses - 0;
     END IF;
-    EXECUTE format('COMMENT ON FUNCTION advance_head IS %L', addresses || to_jsonb(address));
+    EXECUTE format('COMMENT ON FUNCTION advance_head IS %L', addresses);
 END $$

@@ -20,6 +20,8 @@ const (
 	roundTimeout = 2500 * time.Millisecond
 	// maxLogReadBytes is the size after which a round reads no further records.
 	maxLogReadBytes = 16 << 20
+	// minLogReadBytes is the lowest value to which failed rounds reduce that size, for a slow link.
+	minLogReadBytes = 64 << 10
 )
 
 // barrier is the result of one round for those who asked for it before it began.
@@ -85,7 +87,7 @@ func (g *Gateway) waitForBarrier(ctx context.Context) (uint64, error) {
 func (g *Gateway) runRounds() {
 	s := g.database.newSession()
 	defer s.close()
-	hostIndex := g.database.primary.Load().hostIndex
+	hostIndex, readBytes := g.database.primary.Load().hostIndex, maxLogReadBytes
 	for g.ctx.Err() == nil {
 		barrier := g.rounds.beginRound(g.replica.Load().position)
 		if barrier == nil {
@@ -93,7 +95,7 @@ func (g *Gateway) runRounds() {
 			continue
 		}
 		startTime := time.Now()
-		cause := g.executeRound(s, hostIndex)
+		cause := g.executeRound(s, hostIndex, readBytes)
 		barrier.sequence, barrier.err = g.head.Load().state.Sequence, wrapUnavailable(cause)
 		previous := g.roundError.get()
 		g.roundError.set(barrier.err)
@@ -104,8 +106,13 @@ func (g *Gateway) runRounds() {
 		close(barrier.done)
 		if cause == nil {
 			roundSeconds.Observe(time.Since(startTime).Seconds())
+			// A round that has reached the head does not show that the link carries more.
+			if g.replica.Load().position < g.head.Load().position && time.Since(startTime) < roundTimeout/4 {
+				readBytes = min(2*readBytes, maxLogReadBytes)
+			}
 			continue
 		}
+		readBytes = max(readBytes/4, minLogReadBytes)
 		roundFailures.Inc()
 		g.logFailure("PostgreSQL did not confirm a round", cause)
 		g.unconfirmed.failAll(barrier.err)
@@ -123,7 +130,7 @@ func (g *Gateway) runRounds() {
 }
 
 // executeRound reads the new records in a confirmed transaction, and then publishes them.
-func (g *Gateway) executeRound(s *session, hostIndex int) error {
+func (g *Gateway) executeRound(s *session, hostIndex, readBytes int) error {
 	if s.connection == nil {
 		if err := g.reconnect(s, hostIndex); err != nil {
 			return err
@@ -136,7 +143,7 @@ func (g *Gateway) executeRound(s *session, hostIndex int) error {
 	batch.Queue(`BEGIN`)
 	queueHeadQuery(batch, &head)
 	const query = `SELECT * FROM read_log($1, $2)`
-	batch.Queue(query, current.position, maxLogReadBytes).Query(func(rows pgx.Rows) (err error) {
+	batch.Queue(query, current.position, readBytes).Query(func(rows pgx.Rows) (err error) {
 		records, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (*logRecord, error) {
 			return scanRecord(row)
 		})

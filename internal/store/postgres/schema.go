@@ -32,20 +32,10 @@ var schemaTemplate string
 //go:embed table_options.sql
 var tableOptionStatements string
 
-// sequenceStatement creates outcome_floor, which passes flusher.outcomeFloor to the next owner, and confirmed_position.
-// They are sequences for the same reason as feed_marker. Earlier releases do not refer to them. Gateways may log in as
-// different members of their owner.
-const sequenceStatement = `DO $$ DECLARE sequence_name text; BEGIN
-	FOREACH sequence_name IN ARRAY ARRAY['outcome_floor', 'confirmed_position'] LOOP
-		IF to_regclass(sequence_name) IS NULL THEN
-			EXECUTE format('CREATE SEQUENCE %1$s MINVALUE 0; ALTER SEQUENCE %1$s OWNER TO %2$s', sequence_name,
-				(SELECT relowner::regrole FROM pg_class WHERE oid = 'control'::regclass));
-		END IF;
-	END LOOP;
-END $$;`
-
 // addedStatements create what a schema of an earlier release lacks.
-const addedStatements = feedMarkerStatement + sequenceStatement + expiryTableStatement
+//
+//go:embed added_relations.sql
+var addedStatements string
 
 // formatSchema returns the statements that create the tables and functions.
 func formatSchema() (string, error) {
