@@ -11,6 +11,7 @@ DO $$
 DECLARE
     owner_role regrole := (SELECT relowner FROM pg_class WHERE oid = 'control'::regclass);
     relation text;
+    reader text;
 BEGIN
     FOREACH relation IN ARRAY ARRAY['expiries', 'feed_marker', 'outcome_floor', 'confirmed_position'] LOOP
         IF to_regclass(relation) IS NULL THEN
@@ -21,6 +22,11 @@ BEGIN
                 EXECUTE format('CREATE SEQUENCE %s MINVALUE 0', relation);
             END IF;
             EXECUTE format('ALTER TABLE %s OWNER TO %s', relation, owner_role);
+            -- A role that could dump the schema must still be able to.
+            FOR reader IN SELECT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
+                FROM pg_class, aclexplode(relacl) WHERE oid = 'rows'::regclass AND privilege_type = 'SELECT' LOOP
+                EXECUTE format('GRANT SELECT ON %s TO %s', relation, reader);
+            END LOOP;
         ELSIF NOT has_table_privilege(owner_role, relation, 'UPDATE')
             AND pg_has_role((SELECT relowner FROM pg_class WHERE oid = to_regclass(relation)), 'USAGE') THEN
             -- An earlier release has created it. A change of its owner would wait for every backup.

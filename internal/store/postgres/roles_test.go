@@ -51,3 +51,12 @@ func TestRelationsOfOneMemberAreUsableByAnother(t *testing.T) {
 		execute(t, primary, "SET ROLE second; SELECT setval('%s.feed_marker', 0); DELETE FROM %[1]s.expiries", first.Schema)
 	}
 }
+
+func TestReaderOfRowsCanReadAddedSequence(t *testing.T) {
+	t.Parallel()
+	primary, config, _ := createMemberRoles(t)
+	execute(t, primary, `CREATE ROLE reader; GRANT USAGE ON SCHEMA %s TO reader; GRANT SELECT ON %[1]s.rows TO reader;
+		DROP SEQUENCE %[1]s.outcome_floor`, config.Schema)
+	openGateway(t, config, "upgraded")
+	execute(t, primary, "SET ROLE reader; TABLE %s.outcome_floor", config.Schema)
+}
