@@ -2546,8 +2546,10 @@ type ReadResult struct {
 	// All selected entries from ExpiryScan.start up to but excluding expiry_end, in order.
 	ExpiryEntries [][]byte `protobuf:"bytes,30,rep,name=expiry_entries,json=expiryEntries,proto3" json:"expiry_entries,omitempty"`
 	ExpiryEnd     []byte   `protobuf:"bytes,31,opt,name=expiry_end,json=expiryEnd,proto3" json:"expiry_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Size of the values from which the summaries were computed. Earlier releases omit it.
+	SummarizedBytes uint64 `protobuf:"varint,40,opt,name=summarized_bytes,json=summarizedBytes,proto3" json:"summarized_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadResult) Reset() {
@@ -2641,6 +2643,13 @@ func (x *ReadResult) GetExpiryEnd() []byte {
 		return x.ExpiryEnd
 	}
 	return nil
+}
+
+func (x *ReadResult) GetSummarizedBytes() uint64 {
+	if x != nil {
+		return x.SummarizedBytes
+	}
+	return 0
 }
 
 // Member is one store process as seen in a status report.
@@ -3534,7 +3543,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tkey_start\x18\x04 \x01(\fR\bkeyStart\x12\x17\n" +
-	"\akey_end\x18\x05 \x01(\fR\x06keyEnd\"\xa4\x02\n" +
+	"\akey_end\x18\x05 \x01(\fR\x06keyEnd\"\xcf\x02\n" +
 	"\n" +
 	"ReadResult\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.seqkv.wire.v1.ErrorR\x05error\x12\x18\n" +
@@ -3546,7 +3555,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\boutcomes\x18\a \x03(\fR\boutcomes\x12%\n" +
 	"\x0eexpiry_entries\x18\x1e \x03(\fR\rexpiryEntries\x12\x1d\n" +
 	"\n" +
-	"expiry_end\x18\x1f \x01(\fR\texpiryEnd\"\xd3\x02\n" +
+	"expiry_end\x18\x1f \x01(\fR\texpiryEnd\x12)\n" +
+	"\x10summarized_bytes\x18( \x01(\x04R\x0fsummarizedBytes\"\xd3\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

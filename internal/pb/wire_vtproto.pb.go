@@ -773,6 +773,7 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.Version = m.Version
 	r.Sequence = m.Sequence
 	r.More = m.More
+	r.SummarizedBytes = m.SummarizedBytes
 	if rhs := m.Values; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2137,6 +2138,9 @@ func (this *ReadResult) EqualVT(that *ReadResult) bool {
 		}
 	}
 	if string(this.ExpiryEnd) != string(that.ExpiryEnd) {
+		return false
+	}
+	if this.SummarizedBytes != that.SummarizedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4564,6 +4568,13 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SummarizedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SummarizedBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.ExpiryEnd) > 0 {
 		i -= len(m.ExpiryEnd)
 		copy(dAtA[i:], m.ExpiryEnd)
@@ -6140,6 +6151,9 @@ func (m *ReadResult) SizeVT() (n int) {
 	l = len(m.ExpiryEnd)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SummarizedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SummarizedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12045,6 +12059,25 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				m.ExpiryEnd = []byte{}
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SummarizedBytes", wireType)
+			}
+			m.SummarizedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SummarizedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19215,6 +19248,25 @@ func (m *ReadResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ExpiryEnd = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SummarizedBytes", wireType)
+			}
+			m.SummarizedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SummarizedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

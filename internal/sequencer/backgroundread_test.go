@@ -13,17 +13,20 @@ import (
 
 const conditionCount = 9000
 
+func makeConditions(prefix string) (conditions []txn.Condition) {
+	for index := range conditionCount {
+		conditions = append(conditions, txn.Condition{Kind: txn.ConditionAbsent, Key: fmt.Append(nil, prefix, index)})
+	}
+	return conditions
+}
+
 // startSlowEntry enqueues an entry with conditionCount conditions, whose reads take latencyPerKey. It returns the
 // holder, and a function that discards the holder's verdicts and resends the entry.
 func startSlowEntry(t *testing.T, latencyPerKey time.Duration) (holder *node, resend func()) {
 	c := startDeferringCluster(t)
 	holder = c.startNode(1)
 	c.startNode(1)
-	large := txn.Transaction{ID: txn.NewID(c.Now())}
-	for index := range conditionCount {
-		large.Conditions = append(large.Conditions,
-			txn.Condition{Kind: txn.ConditionAbsent, Key: fmt.Appendf(nil, "key/%d", index)})
-	}
+	large := txn.Transaction{ID: txn.NewID(c.Now()), Conditions: makeConditions("key/")}
 	resend = func() {
 		c.change(func() {
 			c.readLatencyPerKey, holder.verdicts = latencyPerKey, nil
@@ -76,5 +79,36 @@ func TestHandoverDuringBackgroundReadRequestsResend(t *testing.T) {
 		for _, n := range holder.nodes {
 			n.requireNextStatus(100*time.Millisecond, txn.StatusDeferred)
 		}
+	})
+}
+
+func TestConcurrentLargeEntriesWithSmallValuesAreNotQueuedForBackgroundReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entryCount = 24
+		c := startDeferringCluster(t)
+		holder := c.startNode(1)
+		c.change(func() { c.readLatencyPerKey = 120 * time.Microsecond })
+		for index := range entryCount {
+			holder.enqueue(0, txn.Transaction{Conditions: makeConditions(fmt.Sprint(index, "/"))})
+		}
+		holder.waitUntil(2*time.Second, func() bool { return len(holder.verdicts) == entryCount })
+		c.change(func() {
+			for _, verdict := range holder.verdicts {
+				require.Contains(t, []txn.Status{txn.StatusCommitted, txn.StatusDeferred}, verdict.Status())
+			}
+		})
+	})
+}
+
+func TestConcurrentEntriesWithLargeValuesDoNotDelayOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startDeferringCluster(t)
+		holder := c.startNode(1)
+		c.change(func() { c.readLatencyPerKey, c.summarizedBytesPerKey = 400*time.Microsecond, txn.MaxValueBytes })
+		for index := range 4 {
+			holder.enqueue(0, txn.Transaction{Conditions: makeConditions(fmt.Sprint(index, "/"))})
+		}
+		holder.enqueue(0, txn.Transaction{Mutations: []txn.Mutation{{Kind: txn.MutationPut, Key: []byte("other")}}})
+		holder.requireNextStatus(150*time.Millisecond, txn.StatusCommitted)
 	})
 }

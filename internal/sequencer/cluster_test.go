@@ -46,6 +46,8 @@ type cluster struct {
 	unreadableLatency time.Duration
 	// clockOffset is added to cluster time.
 	clockOffset atomic.Int64
+	// summarizedBytesPerKey is the size that a read reports for each value.
+	summarizedBytesPerKey uint64
 }
 
 // node is a Member with its connections. The mutex of the cluster guards its fields.
@@ -306,7 +308,9 @@ func (c *connection) Read(ctx context.Context, requests []*pb.ReadRequest) (resu
 		if isUnreadable {
 			c.change(func() { results = append(results, c.store.FailRead(request, txn.ErrUnavailable)) })
 		} else if err := c.waitFor(ctx, func() bool { return c.isRunning() && !c.areReadsHeld }, func() {
-			results = append(results, c.store.Read(request, *request.MinSequence))
+			result := c.store.Read(request, *request.MinSequence)
+			result.SummarizedBytes = c.summarizedBytesPerKey * uint64(len(request.Keys))
+			results = append(results, result)
 		}); err != nil {
 			results = append(results, store.NewFailedResult(err))
 		}

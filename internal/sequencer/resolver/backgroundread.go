@@ -19,6 +19,11 @@ import (
 const (
 	// maxBackgroundBytes is the size of the background reads from which an entry stays in its batch.
 	maxBackgroundBytes = 32 << 20
+	// maxBackgroundRounds is the same limit for a batch without large values, in rounds of maxRoundKeys. Background
+	// reads are sequential and apply no backpressure, so a longer queue would end in aborts.
+	maxBackgroundRounds = 10
+	// minLargeValueBytes is the Batch.summarizedBytes from which the size of values makes its reads slow.
+	minLargeValueBytes = 16 << 20
 	// operandBytes is the memory of an operand of a backgroundRead, apart from its key.
 	operandBytes = 160
 )
@@ -62,6 +67,16 @@ func (q *backgroundReads) isFull() bool {
 		size += read.size
 	}
 	return size >= maxBackgroundBytes
+}
+
+// countRounds returns an upper bound of the rounds that the unfinished reads need.
+func (q *backgroundReads) countRounds() (roundCount int) {
+	for _, read := range q.all {
+		if !read.isFinished {
+			roundCount += (len(read.batch.operands) + maxRoundKeys - 1) / maxRoundKeys
+		}
+	}
+	return roundCount
 }
 
 // getDeadline returns the monotonic time at which a request to resend is due.
@@ -121,13 +136,20 @@ func (r *Resolver) DeferLargeEntries(b *Batch) {
 		case it.isAborted || it.size < largeEntryBytes || r.hasValue(&b.operands[o.source]):
 		case isOverdue(r.rememberFirstEnqueue(it), r.clusterTime):
 			it.isAborted = true
-		case r.backgroundReads.isFull():
+		case r.backgroundReads.isFull(), b.summarizedBytes < minLargeValueBytes && r.isDeferralSlow(it):
+			b.keepsLargeEntries = true
 			return
 		default:
 			r.backgroundReads.all = append(r.backgroundReads.all, r.newBackgroundRead(b, it))
 			it.isAborted, it.isReadInBackground = true, true
 		}
 	}
+}
+
+// isDeferralSlow reports whether it would wait long for its background read, or its resend in the queue.
+func (r *Resolver) isDeferralSlow(it *item) bool {
+	return r.backgroundReads.countRounds() >= maxBackgroundRounds ||
+		r.clusterTime-it.enqueueTime > timing.AttemptTimeout.Microseconds()
 }
 
 func (r *Resolver) newBackgroundRead(b *Batch, it *item) *backgroundRead {

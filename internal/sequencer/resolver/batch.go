@@ -46,6 +46,10 @@ type Batch struct {
 	repeatedOutcomeBytes int
 	// requests is the outstanding prefetch.
 	requests []*pb.ReadRequest
+	// summarizedBytes is the sum of that field of the results so far.
+	summarizedBytes uint64
+	// keepsLargeEntries says that no further entry goes to a background read, so maxRoundKeys does not apply.
+	keepsLargeEntries bool
 	// fetchedOperands has the index in operands of each key of requests.
 	fetchedOperands []int
 	records         []byte

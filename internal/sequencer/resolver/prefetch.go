@@ -162,7 +162,7 @@ func (r *Resolver) planValueReads(b *Batch, isLarge bool) {
 			o.source = source
 			continue
 		}
-		if isLarge && len(b.fetchedOperands)-first == maxRoundKeys {
+		if isLarge && !b.keepsLargeEntries && len(b.fetchedOperands)-first == maxRoundKeys {
 			break
 		}
 		r.operandByHash[o.hash] = index
@@ -268,6 +268,7 @@ func (r *Resolver) supplyValues(b *Batch, operandIndexes []int, result *pb.ReadR
 	if len(result.Outcomes) > 0 {
 		return txn.ErrMalformed.Withf("prefetch result has %d outcomes, expected 0", len(result.Outcomes))
 	}
+	b.summarizedBytes += result.SummarizedBytes
 	reader := txn.NewReader(result.Values)
 	for _, operandIndex := range operandIndexes {
 		version, summary, expireTime := store.UnpackValue(store.ReadValue(&reader))

@@ -73,6 +73,8 @@ type lookup struct {
 	page      *page
 	expiries  *expiryPage
 	log       *logPage
+	// summarizedBytes is that of the pb.ReadResult.
+	summarizedBytes uint64
 	// valueBytes is the size of the fetched values. Those beyond maxValueBytes are not stored.
 	valueBytes, maxValueBytes int
 	// hasTooManyOutcomeBytes says that outcomes were not fetched because of their size.
@@ -232,6 +234,7 @@ func queueKeyQuery(batch *pgx.Batch, lookups []*lookup) {
 				current, value := &waiters[next-1], columns[1]
 				version := binary.BigEndian.Uint64(columns[2])
 				if current.owner.summarize {
+					current.owner.summarizedBytes += uint64(len(value))
 					value = store.AppendPackedSummary(nil, version, value)
 				}
 				current.owner.valueBytes += len(value)

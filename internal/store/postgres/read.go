@@ -145,6 +145,7 @@ func (g *Gateway) startRead(ctx context.Context, r *read) (err error) {
 		if !isKnown {
 			r.lookup.keys = append(r.lookup.keys, keyLookup{key, &r.cells[index]})
 		} else if r.request.Summarize {
+			r.lookup.summarizedBytes += uint64(len(content.value))
 			content.value = store.AppendPackedSummary(nil, content.version, content.value)
 		}
 		r.cells[index] = content
@@ -201,6 +202,7 @@ func (r *read) buildResult() *pb.ReadResult {
 	const headerBytes = 8 // Typical size of the version and the length of one value.
 	result := &pb.ReadResult{
 		Version: state.Version, Values: make([]byte, 0, valueBytes+headerBytes*len(r.cells)), Outcomes: r.outcomes,
+		SummarizedBytes: r.lookup.summarizedBytes,
 	}
 	if r.request.Version == nil {
 		result.Sequence = state.Sequence

@@ -55,7 +55,9 @@ func testMutations(t *testing.T, d *Driver) {
 	request.Summarize = true
 	expected := d.GetModel().Get(longKey, "gold", "absent")
 	expected[0].Value = string(txn.AppendValueSummary(nil, []byte(longValue)))
-	require.Equal(t, expected, d.DecodeValues(request, d.Read(d.GetBackend(1), request)))
+	result := d.Read(d.GetBackend(1), request)
+	require.Equal(t, expected, d.DecodeValues(request, result))
+	require.GreaterOrEqual(t, result.SummarizedBytes, uint64(len(longValue)))
 }
 
 func testRangeDelete(t *testing.T, d *Driver) {

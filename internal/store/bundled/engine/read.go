@@ -44,6 +44,7 @@ type reader struct {
 	sortedMisses              []*miss
 	valueBytes, maxValueBytes int
 	summarize, isMemoryOnly   bool
+	summarizedBytes           uint64
 }
 
 var readerPool = sync.Pool{New: func() any { return new(reader) }}
@@ -116,10 +117,11 @@ func (r *reader) read(request *pb.ReadRequest, result *pb.ReadResult) (err error
 		return r.scanDeadlines(request.ExpiryScan, result)
 	}
 	if len(request.Keys) > 0 {
-		r.maxValueBytes = store.GetByteLimit(request, txn.MaxReadBytes)
+		r.maxValueBytes, r.summarizedBytes = store.GetByteLimit(request, txn.MaxReadBytes), 0
 		if result.Values, err = r.readValues(r.engine.rows, request.Keys, request.Summarize); err != nil {
 			return err
 		}
+		result.SummarizedBytes = r.summarizedBytes
 	}
 	if len(request.OutcomeIds) > 0 {
 		r.maxValueBytes = store.GetByteLimit(request, store.MaxOutcomeBytes)
@@ -193,6 +195,7 @@ func (r *reader) isTooLarge() bool { return r.valueBytes > r.maxValueBytes }
 
 func (r *reader) appendRecord(values []byte, version uint64, value []byte) []byte {
 	if r.summarize {
+		r.summarizedBytes += uint64(len(value))
 		var summary [binary.MaxVarintLen64 * 3]byte
 		return store.AppendValue(values, version, store.AppendPackedSummary(summary[:0], version, value))
 	}

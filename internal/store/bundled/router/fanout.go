@@ -206,6 +206,7 @@ func (r *shardedRead) mergeParts() {
 	head := partition.Head{Sequence: r.sequence, Version: r.version}
 	for _, part := range r.parts {
 		byteCount += len(part.result.Values)
+		r.result.SummarizedBytes += part.result.SummarizedBytes
 		if part.result.Error != nil {
 			failure = part.result.Error
 		} else if head.Excludes(part.result.Sequence, part.result.Version) {
