@@ -9,8 +9,7 @@ Models noted these while reading the code or in single runs. None has been repro
 
 ## Limits of clients
 
-- suspect-18: a read-only token can hold all 16 long snapshots, and a prefix token can abort any ID that it knows.
-- suspect-19: HTTP/2 output before a first request, many large reads, long keys and the drain buffers of many partitions may exceed the memory budgets.
+- suspect-19: long keys and the drain buffers of many partitions may exceed the memory budgets.
 
 ## Outages
 
@@ -22,7 +21,6 @@ Models noted these while reading the code or in single runs. None has been repro
 - suspect-26: an archive in a directory has no timeouts.
 - suspect-27: five replicas that lose a zone of two may need an operator after a restart.
 - suspect-28: an automatic merge can end a long snapshot.
-- suspect-29: on PostgreSQL, a range delete of 10 million rows blocks the flush.
 - suspect-31: in an upgrade, a node of b5e2587 loses requests to resend.
 - suspect-32: several errors have an imprecise reason.
 - A large commit that is slow to upload may fail with several endpoints.
