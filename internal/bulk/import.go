@@ -5,14 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// maxChunkConflicts limits the attempts of one chunk that can conflict, so that no other writer starves an import.
-const maxChunkConflicts = 4
+const (
+	// maxChunkConflicts attempts of a chunk each read another key. The next one of the last chunk reads none.
+	maxChunkConflicts = 4
+	// Any other chunk then keeps each key for attemptsPerReadKey attempts, so that the sequencer reserves it for the retry.
+	attemptsPerReadKey = 6
+)
 
 // ImportOptions configures Import.
 type ImportOptions struct {
@@ -124,8 +130,9 @@ func (c *chunk) commit(ctx context.Context, db Database, earlier []*chunk) {
 }
 
 // commitPuts declares a read of one of the keys that it writes. A request that is delayed until a resumed import has
-// written c again then conflicts, instead of overwriting later lines.
+// written c again then conflicts, instead of overwriting later lines. Only the last chunk may give up that read.
 func (c *chunk) commitPuts(ctx context.Context, db Database) error {
+	deadline, readIndex := time.Now().Add(transientTimeout), 0
 	for conflictCount := 0; ; conflictCount++ {
 		response, err := RetryTransient(ctx, func() (*seqkv.ReadResponse, error) {
 			return db.Read(ctx, seqkv.ReadRequest{})
@@ -134,17 +141,24 @@ func (c *chunk) commitPuts(ctx context.Context, db Database) error {
 			return err
 		}
 		puts := c.selectUnexpired(response)
-		if len(puts) == 0 {
+		switch {
+		case len(puts) == 0:
 			return nil
-		} else if conflictCount == maxChunkConflicts {
+		case conflictCount < maxChunkConflicts:
+			readIndex = conflictCount * len(puts) / maxChunkConflicts
+		case errors.Is(c.inputErr, io.EOF):
 			return CommitMutations(ctx, db, puts)
+		case (conflictCount-maxChunkConflicts)%attemptsPerReadKey == 0:
+			readIndex = rand.N(len(puts))
 		}
 		err = commitTransaction(ctx, db, seqkv.Transaction{
 			ReadVersion: response.ReadVersion, HasReadVersion: true, Mutations: puts,
-			ReadKeys: [][]byte{puts[conflictCount*len(puts)/maxChunkConflicts].Key},
+			ReadKeys: [][]byte{puts[readIndex%len(puts)].Key},
 		})
 		if !errors.Is(err, seqkv.ErrConflict) {
 			return err
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("other clients kept changing their keys for %s: %w", transientTimeout, err)
 		}
 	}
 }

@@ -5,15 +5,16 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/bulk"
-	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/seqkvtest"
 )
 
@@ -36,32 +37,55 @@ func requireValue(t *testing.T, db bulk.Database, key, expected string) {
 	require.Equal(t, expected, string(response.Entries[0].Value))
 }
 
+// The blank lines of twoChunks end its first chunk.
+var twoChunks = `{"key":"a","value":"old"}` + strings.Repeat("\n", seqkv.MaxOperations) + `{"key":"a","value":"new"}`
+
 func TestDelayedChunkDoesNotOverwriteResumedImport(t *testing.T) {
 	t.Parallel()
 	db := seqkvtest.StartCluster(t).DB
-	// The blank lines end the first chunk.
-	text := `{"key":"a","value":"old"}` + strings.Repeat("\n", seqkv.MaxOperations) + `{"key":"a","value":"new"}`
 	var delayed *seqkv.Transaction
 	summary, err := runImport(t, commitHookDatabase{db, func(transaction *seqkv.Transaction) error {
 		delayed = transaction
 		return context.Canceled
-	}}, text, 0)
+	}}, twoChunks, 0)
 	require.ErrorIs(t, err, context.Canceled)
-	_, err = runImport(t, db, text, summary.LineCount)
+	_, err = runImport(t, db, twoChunks, summary.LineCount)
 	require.NoError(t, err)
 	_, err = db.Commit(t.Context(), delayed)
 	require.NoError(t, err)
 	requireValue(t, db, "a", "new")
 }
 
+func overwriteKey(ctx context.Context, db bulk.Database) error {
+	return bulk.CommitMutations(ctx, db, []seqkv.Mutation{{Kind: seqkv.MutationPut, Key: []byte("a")}})
+}
+
+func TestLastChunkOverwritesKeyThatChangesBeforeEachAttempt(t *testing.T) {
+	t.Parallel()
+	db := seqkvtest.StartCluster(t).DB
+	_, err := runImport(t, commitHookDatabase{db, func(*seqkv.Transaction) error { return overwriteKey(t.Context(), db) }},
+		`{"key":"a","value":"imported"}`, 0)
+	require.NoError(t, err)
+	requireValue(t, db, "a", "imported")
+}
+
+// Each attempt follows a write of its key, and waits for that unless the sequencer defers it.
 func TestImportOverwritesKeyThatKeepsChanging(t *testing.T) {
 	t.Parallel()
 	db := seqkvtest.StartCluster(t).DB
-	_, err := runImport(t, commitHookDatabase{db, func(*seqkv.Transaction) error {
-		return bulk.CommitMutations(t.Context(), db, []seqkv.Mutation{{Kind: seqkv.MutationPut, Key: []byte("a")}})
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	summary, err := runImport(t, commitHookDatabase{db, func(*seqkv.Transaction) error {
+		written, finish := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		writers.Go(func() {
+			defer finish()
+			assert.NoError(t, overwriteKey(t.Context(), db))
+		})
+		<-written.Done()
+		return nil
 	}}, strings.Repeat(`{"key":"a","value":"imported"}`+"\n", seqkv.MaxOperations), 0)
 	require.NoError(t, err)
-	requireValue(t, db, "a", "imported")
+	require.EqualValues(t, seqkv.MaxOperations, summary.KeyCount)
 }
 
 // slowLinkDatabase times out on a page of more than 10 rows.
@@ -92,10 +116,9 @@ func TestExportShrinksPagesThatTimeOut(t *testing.T) {
 	})
 }
 
-func TestKnownIssueDelayedChunkCommitsAfterRepeatedConflicts(t *testing.T) {
+func TestDelayedChunkDoesNotCommitAfterRepeatedConflicts(t *testing.T) {
 	t.Parallel()
 	db := seqkvtest.StartCluster(t).DB
-	const text = `{"key":"a","value":"imported"}`
 	var delayed *seqkv.Transaction
 	attemptCount := 0
 	_, err := runImport(t, commitHookDatabase{db, func(transaction *seqkv.Transaction) error {
@@ -103,16 +126,23 @@ func TestKnownIssueDelayedChunkCommitsAfterRepeatedConflicts(t *testing.T) {
 			delayed = transaction
 			return context.Canceled
 		}
-		return bulk.CommitMutations(t.Context(), db, []seqkv.Mutation{{Kind: seqkv.MutationPut, Key: []byte("a")}})
-	}}, text, 0)
+		return overwriteKey(t.Context(), db)
+	}}, twoChunks, 0)
 	require.ErrorIs(t, err, context.Canceled)
-	_, err = runImport(t, db, text, 0)
+	_, err = runImport(t, db, twoChunks, 0)
 	require.NoError(t, err)
 	outcome, err := db.Commit(t.Context(), delayed)
 	require.NoError(t, err)
-	var symptom error
-	if outcome.Status == seqkv.StatusCommitted {
-		symptom = fmt.Errorf("a delayed chunk committed at version %d, after the resumed import", outcome.Version)
-	}
-	knownissue.ExpectFailure(t, "import-delayed-contended-chunk", symptom)
+	require.NotEqual(t, seqkv.StatusCommitted, outcome.Status)
+	requireValue(t, db, "a", "new")
+}
+
+func TestImportStopsBeforeChunkThatAlwaysConflicts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := newFakeDatabase()
+		db.failCommit = func(*seqkv.Transaction) error { return seqkv.ErrConflict }
+		summary, err := runImport(t, db, twoChunks, 0)
+		require.ErrorContains(t, err, "other clients kept changing")
+		require.Zero(t, summary.LineCount)
+	})
 }
