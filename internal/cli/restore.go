@@ -19,6 +19,9 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
+// maxRestoreClockOffset is also the offset above which the status warns of a store's clock.
+const maxRestoreClockOffset = 30 * time.Second
+
 // getRestoreFoldBytes returns the size of each of the two buffers in which a restore merges the changes of a key.
 func getRestoreFoldBytes() int {
 	const minBytes, maxBytes, memoryDivisor = 64 << 20, 4 << 30, 16
@@ -105,6 +108,9 @@ nothing until the restore is complete. Its versions continue above any that the 
 				return err
 			}
 			defer target.Close()
+			if err := checkRestoreClock(time.UnixMicro(target.Now()), app.WallClock()); err != nil {
+				return err
+			}
 		}
 		source, err := verify()
 		if err != nil {
@@ -122,6 +128,17 @@ nothing until the restore is complete. Its versions continue above any that the 
 		return printResult(command.OutOrStdout(), storeFlags.isJSON, source.result, text)
 	}
 	return command
+}
+
+// checkRestoreClock compares two clocks, because the versions, deadlines and expired IDs of a restored cluster all depend
+// on clusterTime, and nothing in the restored data bounds it.
+func checkRestoreClock(clusterTime, localTime time.Time) error {
+	if clusterTime.Sub(localTime).Abs() <= maxRestoreClockOffset {
+		return nil
+	}
+	return fmt.Errorf("the new cluster's time is %s and this machine's is %s, limit of their difference is %s; correct the "+
+		"clocks, and start a new cluster if its time is the wrong one",
+		clusterTime.UTC().Format(time.RFC3339), localTime.UTC().Format(time.RFC3339), maxRestoreClockOffset)
 }
 
 func restoreInto(command *cobra.Command, target *client.Client, source *restoreSource) (uint64, error) {
