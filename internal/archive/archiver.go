@@ -92,6 +92,8 @@ type Archiver struct {
 	listingError  atomic.Pointer[error]
 	listingSignal chan struct{}
 	catalogs      chan *catalog
+	fence         fenceState
+	writer        writerRegistration
 
 	// trackInventory owns these fields while it runs.
 	hadBase bool
@@ -107,10 +109,12 @@ type Archiver struct {
 // NewArchiver returns an Archiver that does nothing until Run.
 func NewArchiver(cluster Cluster, objects objectstore.Store, config Config) *Archiver {
 	config.partBytes = cmp.Or(config.partBytes, defaultPartBytes)
-	return &Archiver{
+	a := &Archiver{
 		repository: repository{objects: objects}, config: config, cluster: cluster,
 		listingSignal: make(chan struct{}, 1), catalogs: make(chan *catalog),
 	}
+	a.writer.repository, a.writer.now = &a.repository, func() int64 { return a.cluster.Now() }
+	return a
 }
 
 // getLagSeconds returns infinity while the lag is unknown.
@@ -136,11 +140,12 @@ func (a *Archiver) Run(ctx context.Context) error {
 	reportContext, stopReporting := context.WithCancel(ctx)
 	var reporting sync.WaitGroup
 	reporting.Go(func() { a.runReports(reportContext) })
-	defer func() { stopReporting(); reporting.Wait() }()
+	defer func() { stopReporting(); reporting.Wait(); a.writer.release(ctx) }()
 	if err := a.findStart(ctx); err != nil {
 		return err
 	}
 	reporting.Go(func() { a.loadID(reportContext) })
+	reporting.Go(func() { a.acknowledgeFences(reportContext) })
 	for {
 		err := a.runTasks(ctx)
 		if errors.Is(err, errObjectLost) {
@@ -233,7 +238,7 @@ func (a *Archiver) findStart(ctx context.Context) error {
 	}
 	a.clusterID = status.ClusterId
 	var start Position
-	if err = a.getJSON(ctx, headName, &start); errors.Is(err, ErrDamaged) {
+	if err = a.withMediaChecks().getJSON(ctx, headName, &start); errors.Is(err, ErrDamaged) {
 		start, err = a.findStartWithoutHead(ctx)
 	}
 	if err != nil {

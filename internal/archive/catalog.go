@@ -124,7 +124,7 @@ func (r *repository) loadCatalog(ctx context.Context) (*catalog, error) {
 	c := &catalog{baseObjects: map[string][]string{}}
 	// The head and the manifests are written after the segments that they rely on, so they are read before.
 	var head headRecord
-	headErr := r.getJSON(ctx, headName, &head)
+	headErr := r.withMediaChecks().getJSON(ctx, headName, &head)
 	if headErr != nil && !errors.Is(headErr, ErrDamaged) {
 		return nil, headErr
 	}

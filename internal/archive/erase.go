@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/progress"
@@ -30,6 +31,9 @@ var ErrArchiveMissing = errors.New("the archive was unmounted, moved or replaced
 // Eraser removes rows from an archive. It replaces each object atomically under its name, and only if that is
 // unchanged, so archivers, restores and other Erasers can run meanwhile.
 type Eraser struct {
+	// Now returns cluster time. OpenEraser sets it to the wall clock.
+	Now func() int64
+
 	repository *repository
 	archiveID  string
 	// lastVersion is the end of the archive when it was opened.
@@ -43,7 +47,7 @@ func OpenEraser(ctx context.Context, objects objectstore.Store) (*Eraser, error)
 		return nil, err
 	}
 	var end Position
-	if err := r.getJSON(ctx, headName, &end); err != nil && !errors.Is(err, ErrDamaged) {
+	if err := r.withMediaChecks().getJSON(ctx, headName, &end); err != nil && !errors.Is(err, ErrDamaged) {
 		return nil, err
 	} else if segments, err := r.listSegments(ctx, end.Sequence+1); err != nil {
 		return nil, err
@@ -51,7 +55,8 @@ func OpenEraser(ctx context.Context, objects objectstore.Store) (*Eraser, error)
 		end = segments[len(segments)-1].end
 	}
 	archiveID, err := r.ensureID(ctx, "")
-	return &Eraser{repository: r, archiveID: archiveID, lastVersion: end.Version}, err
+	now := func() int64 { return time.Now().UnixMicro() }
+	return &Eraser{Now: now, repository: r, archiveID: archiveID, lastVersion: end.Version}, err
 }
 
 // GetArchiveID returns the ID under which the archivers of the archive report their progress.
@@ -81,6 +86,7 @@ func (e *Eraser) ExtendLog(ctx context.Context, cluster Cluster, sequence uint64
 		return err
 	}
 	a := NewArchiver(cluster, e.repository.objects, Config{})
+	defer a.writer.release(ctx)
 	if err := a.findStart(ctx); err != nil || a.archived.Load().Sequence >= sequence {
 		return err
 	}
@@ -103,6 +109,10 @@ func (e *Eraser) ExtendLog(ctx context.Context, cluster Cluster, sequence uint64
 func (e *Eraser) EraseRows(
 	ctx context.Context, ranges []txn.Range, version uint64, progressOutput io.Writer,
 ) (rewrittenCount int, err error) {
+	// A late replacement would have the rows that the next erasure removes.
+	writer := &writerRegistration{repository: e.repository, now: e.Now}
+	defer writer.release(ctx)
+	ctx = objectstore.WithWriteTracker(ctx, writer)
 	filter, isClean := rowFilter{ranges: ranges, version: version}, map[string]bool{}
 	// The retention may have deleted an object that is absent, but only a later listing shows that.
 	for pass := 1; ; pass++ {

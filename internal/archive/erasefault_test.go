@@ -3,7 +3,6 @@ package archive
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -20,7 +19,6 @@ import (
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
-	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -157,18 +155,6 @@ func (c *delayedSecret) FollowChanges(ctx context.Context, afterSequence uint64,
 	})
 }
 
-// delayedSecretWrite is an object store that applies delay to its writes.
-type delayedSecretWrite struct {
-	objectstore.Store
-	delay *delayedSecret
-}
-
-func (s delayedSecretWrite) Put(ctx context.Context, name string, data []byte) error {
-	_, records, err := decodeObject(data)
-	s.delay.delaySecret(records, err)
-	return s.Store.Put(ctx, name, data)
-}
-
 func deleteSecrets(source *testCluster) (version uint64) {
 	outcome, err := source.DB.RunTransaction(source.t.Context(), func(tx *seqkv.Txn) error {
 		tx.DeleteRange(secretRanges[0].Start, secretRanges[0].End)
@@ -223,33 +209,6 @@ func TestArchiverWritesNoRowsThatItHeldDuringErasure(t *testing.T) {
 			require.True(t, c.reaches(c.bases[0], c.head.Sequence), "the archive has a gap")
 		})
 	}
-}
-
-func TestKnownIssueWriteOfUnawaitedArchiverOutlastsErasure(t *testing.T) {
-	t.Parallel()
-	source, objects := startCluster(t), openDirectory(t)
-	source.put("secret/1", "hidden")
-	delay, endDelay := context.WithCancel(t.Context())
-	defer endDelay()
-	destination := delayedSecretWrite{objects, &delayedSecret{release: delay.Done()}}
-	archiver := NewArchiver(source.client, destination, testConfig)
-	stop := runArchiver(t, archiver)
-	require.Eventually(t, func() bool { return destination.delay.isDelayed.Load() && archiver.archiveID.Load() != nil },
-		time.Minute, time.Millisecond)
-	version := deleteSecrets(source)
-	eraser, err := OpenEraser(t.Context(), objects)
-	require.NoError(t, err)
-	require.NoError(t, eraser.FenceArchivers(t.Context(), version))
-	_, err = eraser.EraseRows(t.Context(), secretRanges, version, io.Discard)
-	require.NoError(t, err)
-
-	endDelay()
-	stop()
-	var symptom error
-	if objectCount := countObjectsWith(t, objects, "hidden"); objectCount > 0 {
-		symptom = fmt.Errorf("%d objects have the erased value", objectCount)
-	}
-	knownissue.ExpectFailure(t, "suspect-17", symptom)
 }
 
 func TestCopyOfArchiveGetsItsOwnID(t *testing.T) {

@@ -21,3 +21,7 @@ func (s mediaCheckingStore) Get(ctx context.Context, name string) (data []byte, 
 	}
 	return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 }
+
+func (r *repository) withMediaChecks() *repository {
+	return &repository{objects: mediaCheckingStore{r.objects}, clusterID: r.clusterID}
+}

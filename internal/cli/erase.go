@@ -34,7 +34,8 @@ After an error or an interrupt, run it again.`,
 		"a cluster from before a restore, to which an --archive or a --backup belongs")
 	flags.DurationVar(&config.WatchDelay, "watch-delay", erase.DefaultWatchDelay,
 		"time for watches to read the log before it is truncated")
-	flags.DurationVar(&config.Timeout, "timeout", erase.DefaultTimeout, "longest wait for the stores, and for a running backup")
+	flags.DurationVar(&config.Timeout, "timeout", erase.DefaultTimeout,
+		"longest wait for the stores, and for the writers of each archive or backup")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if config.Ranges, err = erase.ConvertPrefixes(convertKeys(arguments)); err != nil {
 			return err

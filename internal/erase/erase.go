@@ -47,7 +47,7 @@ type Config struct {
 	OldClusterIDs []string
 	// WatchDelay is how far a watch may be behind without being truncated.
 	WatchDelay time.Duration
-	// Timeout limits the wait for another erasure, that for the stores, and that for a running backup.
+	// Timeout limits the wait for another erasure, that for the stores, and that for the writers of each archive or backup.
 	Timeout time.Duration
 	// Progress gets lines for the operator.
 	Progress io.Writer
@@ -87,7 +87,7 @@ func Run(ctx context.Context, stores *client.Client, config Config) (summary Sum
 		return summary, txn.ErrIncompatible.Withf("erase requires cluster version %d, but the cluster has version %d; "+
 			"run 'seqkv upgrade finalize'", wire.ClusterVersion5, version)
 	}
-	targets, err := openTargets(ctx, status.ClusterId, config)
+	targets, err := openTargets(ctx, status.ClusterId, stores.Now, config)
 	if err != nil {
 		return summary, err
 	}
@@ -112,7 +112,7 @@ func Run(ctx context.Context, stores *client.Client, config Config) (summary Sum
 	defer cancel()
 	// The archives come last, because an archiver may copy from the log until that is purged.
 	for _, t := range targets {
-		count, archiveErr := t.applyErasure(lockContext, erasure, isPurged, config.Progress)
+		count, archiveErr := t.applyErasure(lockContext, erasure, isPurged, config)
 		if summary.RewrittenObjectCount += count; archiveErr != nil {
 			err = errors.Join(err, fmt.Errorf("%q: %w", t.location, archiveErr))
 		}

@@ -37,26 +37,41 @@ func (t target) getArchive() *archive.Eraser {
 }
 
 // applyErasure returns the number of rewritten objects. isPurged is set if the purge of erasure has succeeded.
-func (t target) applyErasure(ctx context.Context, erasure store.Erasure, isPurged bool, progressOutput io.Writer) (int, error) {
+func (t target) applyErasure(ctx context.Context, erasure store.Erasure, isPurged bool, config Config) (int, error) {
 	var fenceErr error
-	if eraser := t.getArchive(); eraser != nil && isPurged {
-		fenceErr = eraser.FenceArchivers(ctx, erasure.Version)
+	if isPurged {
+		fenceErr = t.stopEarlierWrites(ctx, erasure.Version, config)
 	}
 	// t was opened before the delete. If it had a later version, a forced recovery has used versions again.
 	version := max(erasure.Version, t.GetLastVersion()+1)
 	if t.isOld {
 		version = math.MaxUint64
 	}
-	rewrittenCount, err := t.EraseRows(ctx, erasure.Ranges, version, progressOutput)
+	rewrittenCount, err := t.EraseRows(ctx, erasure.Ranges, version, config.Progress)
 	return rewrittenCount, cmp.Or(err, fenceErr)
 }
 
-func openTargets(ctx context.Context, clusterID string, config Config) (targets []target, err error) {
+// stopEarlierWrites returns nil once no process can add rows from before version to t, if that is an archive.
+func (t target) stopEarlierWrites(ctx context.Context, version uint64, config Config) error {
+	eraser, isArchive := t.eraser.(*archive.Eraser)
+	if !isArchive {
+		return nil
+	} else if t.isOld {
+		// Its archivers must have stopped.
+		version = math.MaxUint64
+	} else if err := eraser.FenceArchivers(ctx, version); err != nil {
+		return err
+	}
+	return eraser.WaitForWriters(ctx, version, config.Timeout, config.Progress)
+}
+
+func openTargets(ctx context.Context, clusterID string, now func() int64, config Config) (targets []target, err error) {
 	for _, a := range config.Archives {
 		opened, err := archive.OpenEraser(ctx, a.Objects)
 		if err != nil {
 			return nil, fmt.Errorf("archive %q: %w", a.Location, err)
 		}
+		opened.Now = now
 		targets = append(targets, target{eraser: opened, location: a.Location})
 	}
 	for _, path := range config.BackupPaths {

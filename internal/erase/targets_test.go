@@ -32,12 +32,12 @@ func TestBackupAheadOfClusterLosesAllErasedRows(t *testing.T) {
 	defer stores.Close()
 	summary, err := archive.Create(t.Context(), stores, path, 0, io.Discard)
 	require.NoError(t, err)
-	targets, err := openTargets(t.Context(), summary.ClusterID, Config{BackupPaths: []string{path}, Timeout: time.Minute})
+	targets, err := openTargets(t.Context(), summary.ClusterID, stores.Now, Config{BackupPaths: []string{path}, Timeout: time.Minute})
 	require.NoError(t, err)
 
 	// The delete gets version 2 if a forced recovery has returned the cluster to version 1.
 	erasure := store.Erasure{Ranges: []txn.Range{txn.PrefixRange([]byte("secret/"))}, Version: 2}
-	_, err = targets[0].applyErasure(t.Context(), erasure, true, io.Discard)
+	_, err = targets[0].applyErasure(t.Context(), erasure, true, Config{Progress: io.Discard})
 	require.NoError(t, err)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)

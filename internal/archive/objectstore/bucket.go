@@ -46,6 +46,8 @@ type bucket struct {
 	versionWarning sync.Once
 	// lacksConditions is set once the server has said that it does not implement If-None-Match.
 	lacksConditions atomic.Bool
+	// conditionProbeResult is nil until enforcesConditions has got all of its answers.
+	conditionProbeResult atomic.Pointer[bool]
 }
 
 func openBucket(location string, options BucketOptions) (Store, error) {

@@ -16,10 +16,23 @@ import (
 func CreateObject(ctx context.Context, objects Store, name string, data []byte, checkAttempt func() error) error {
 	if b, isBucket := objects.(*bucket); isBucket {
 		return b.createObject(ctx, name, data, checkAttempt)
+	} else if d, isDirectory := objects.(*directory); isDirectory {
+		return d.putFile(ctx, name, data, checkAttempt, os.Rename)
 	} else if err := checkAttempt(); err != nil {
 		return err
 	}
 	return objects.Put(ctx, name, data)
+}
+
+func skipCheck() error { return nil }
+
+// EndFileWrites awaits or cancels each CreateObject below directoryName that has begun its checkAttempt. It does nothing
+// in a bucket, which needs a WriteTracker.
+func EndFileWrites(ctx context.Context, objects Store, directoryName string) error {
+	if d, isDirectory := objects.(*directory); isDirectory {
+		return d.DeleteRemnants(ctx, directoryName, nil)
+	}
+	return nil
 }
 
 // PutIfAbsent is Store.Put, but keeps an existing object. The check is atomic with the write, except in a bucket without
@@ -28,9 +41,9 @@ func PutIfAbsent(ctx context.Context, objects Store, name string, data []byte) e
 	if err := objects.CheckExists(ctx, name); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	} else if d, isDirectory := objects.(*directory); isDirectory {
-		return d.putFile(ctx, name, data, renameIfAbsent)
+		return d.putFile(ctx, name, data, skipCheck, renameIfAbsent)
 	}
-	return CreateObject(ctx, objects, name, data, func() error { return nil })
+	return CreateObject(ctx, objects, name, data, skipCheck)
 }
 
 func renameIfAbsent(temporaryPath, path string) error {
@@ -41,21 +54,10 @@ func renameIfAbsent(temporaryPath, path string) error {
 }
 
 func (b *bucket) createObject(ctx context.Context, name string, data []byte, checkAttempt func() error) error {
-	putChecked := func(options minio.PutObjectOptions) (checkErr, err error) {
-		err = b.runAttempts(ctx, func(attemptContext context.Context, reportProgress progressFunc) error {
-			if checkErr = checkAttempt(); checkErr != nil {
-				return nil
-			}
-			reportProgress()
-			_, err := b.sendObject(attemptContext, name, data, options, reportProgress)
-			return err
-		})
-		return checkErr, err
-	}
 	if !b.lacksConditions.Load() {
 		var options minio.PutObjectOptions
 		options.SetMatchETagExcept("*")
-		checkErr, err := putChecked(options)
+		checkErr, err := b.putTracked(ctx, name, data, options, checkAttempt)
 		if !isConditionRefused(err) {
 			return errors.Join(checkErr, err)
 		} else if existsErr := b.CheckExists(ctx, name); !errors.Is(existsErr, fs.ErrNotExist) {
@@ -63,11 +65,14 @@ func (b *bucket) createObject(ctx context.Context, name string, data []byte, che
 		}
 		b.lacksConditions.Store(minio.ToErrorResponse(err).Code == minio.NotImplemented)
 	}
-	return errors.Join(putChecked(minio.PutObjectOptions{}))
+	return errors.Join(b.putTracked(ctx, name, data, minio.PutObjectOptions{}, checkAttempt))
 }
 
 // Replace compares the content itself too, for a server that ignores or refuses If-Match.
 func (b *bucket) Replace(ctx context.Context, name string, previous, data []byte) error {
+	if ctx.Value(trackerKey{}) != nil && b.enforcesConditions(ctx) {
+		ctx = WithWriteTracker(ctx, nil)
+	}
 	for isConditional := true; ; isConditional = false {
 		current, entityTag, err := b.getVersion(ctx, name, "")
 		if err != nil {
@@ -79,8 +84,8 @@ func (b *bucket) Replace(ctx context.Context, name string, previous, data []byte
 		if isConditional && entityTag != "" {
 			options.SetMatchETag(entityTag)
 		}
-		if _, err = b.putVersion(ctx, name, data, options); !isConditional || !isConditionRefused(err) {
-			return err
+		if checkErr, err := b.putTracked(ctx, name, data, options, skipCheck); !isConditional || !isConditionRefused(err) {
+			return errors.Join(checkErr, err)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package objectstore
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -11,6 +10,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"path"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/archive/objectstore/s3test"
-	"github.com/seqkv/seqkv/internal/knownissue"
 )
 
 // openProxiedBucket is openMockBucket for server, behind a proxy. intercept returns the status of a response, or 0 to
@@ -113,27 +112,44 @@ func TestUnreadableVersionIsNotTakenForDeleted(t *testing.T) {
 	require.Error(t, objects.DeleteRemnants(t.Context(), "log", func(string, []byte) bool { return true }))
 }
 
-func TestKnownIssueDelayedPutUndoesErasureIfServerIgnoresConditions(t *testing.T) {
+// countingTracker is a WriteTracker with a fixed deadline.
+type countingTracker struct {
+	signingDeadline time.Time
+	unansweredCount int
+}
+
+func (c *countingTracker) RegisterWrite(context.Context) (time.Time, error) {
+	return c.signingDeadline, nil
+}
+
+func (c *countingTracker) RecordUnansweredWrite() { c.unansweredCount++ }
+
+func TestUnansweredPutIsReportedOnlyIfItCanTakeEffect(t *testing.T) {
 	t.Parallel()
-	var hasDelayed atomic.Bool
-	delayed := make(chan func(), 1)
-	server := s3test.StartServer(t)
-	objects := openProxiedBucket(t, server, func(request *http.Request, forward func()) int {
-		request.Header.Del("If-None-Match")
-		if !hasDelayed.Swap(true) {
-			delayed <- forward
-			return http.StatusGatewayTimeout
-		}
-		return 0
-	})
-	require.NoError(t, CreateObject(t.Context(), objects, "object", []byte("hidden"), allowAttempt))
-	require.NoError(t, objects.Replace(t.Context(), "object", []byte("hidden"), []byte("clean")))
-	(<-delayed)()
-	content, err := objects.Get(t.Context(), "object")
-	require.NoError(t, err)
-	var symptom error
-	if string(content) != "clean" {
-		symptom = fmt.Errorf("the object has %q again", content)
+	for ignoresConditions, expectedCount := range map[bool]int{false: 0, true: 2} {
+		var isNextLost atomic.Bool
+		server, tracker := s3test.StartServer(t), &countingTracker{signingDeadline: time.Now().Add(time.Hour)}
+		server.IgnoresConditions.Store(ignoresConditions)
+		objects := openProxiedBucket(t, server, func(request *http.Request, _ func()) int {
+			if request.Method == http.MethodPut && path.Base(request.URL.Path) == "object" && isNextLost.Swap(false) {
+				return http.StatusGatewayTimeout
+			}
+			return 0
+		})
+		ctx := WithWriteTracker(t.Context(), tracker)
+		isNextLost.Store(true)
+		require.NoError(t, CreateObject(ctx, objects, "object", []byte("ab"), allowAttempt))
+		isNextLost.Store(true)
+		require.NoError(t, objects.Replace(ctx, "object", []byte("ab"), []byte("b")))
+		require.NoError(t, objects.Replace(ctx, "object", []byte("b"), nil))
+		require.Equal(t, expectedCount, tracker.unansweredCount)
 	}
-	knownissue.ExpectFailure(t, "erasure-delayed-put", symptom)
+}
+
+func TestPutIsNotSentAfterItsSigningDeadline(t *testing.T) {
+	t.Parallel()
+	objects := openProxiedBucket(t, s3test.StartServer(t), func(*http.Request, func()) int { return 0 })
+	ctx := WithWriteTracker(t.Context(), &countingTracker{signingDeadline: time.Now()})
+	require.ErrorIs(t, CreateObject(ctx, objects, "object", []byte("hidden"), allowAttempt), errSignedTooLate)
+	require.ErrorIs(t, objects.CheckExists(ctx, "object"), fs.ErrNotExist)
 }

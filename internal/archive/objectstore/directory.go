@@ -41,15 +41,17 @@ func (d *directory) getPath(name string) string {
 }
 
 func (d *directory) Put(ctx context.Context, name string, data []byte) error {
-	return d.putFile(ctx, name, data, os.Rename)
+	return d.putFile(ctx, name, data, skipCheck, os.Rename)
 }
 
-func (d *directory) putFile(ctx context.Context, name string, data []byte, renameFile func(from, to string) error) error {
+func (d *directory) putFile(
+	ctx context.Context, name string, data []byte, checkAttempt func() error, renameFile func(from, to string) error,
+) error {
 	path := d.getPath(name)
 	if err := d.createDirectory(filepath.Dir(filepath.FromSlash(name))); err != nil {
 		return err
 	}
-	return writeFile(ctx, path, data, func(temporaryPath string) error {
+	return writeFile(ctx, path, data, checkAttempt, func(temporaryPath string) error {
 		d.inheritOwner(temporaryPath)
 		return renameFile(temporaryPath, path)
 	})
@@ -97,7 +99,7 @@ func (d *directory) Replace(ctx context.Context, name string, previous, data []b
 	} else if !bytes.Equal(current, previous) {
 		return ErrChanged
 	}
-	return writeFile(ctx, path, data, func(temporaryPath string) error {
+	return writeFile(ctx, path, data, skipCheck, func(temporaryPath string) error {
 		if err := sharedfile.CopyOwner(temporaryPath, info); err != nil {
 			return err
 		}
@@ -106,12 +108,14 @@ func (d *directory) Replace(ctx context.Context, name string, previous, data []b
 }
 
 // writeFile writes data to a temporary file, which renameFile moves to path.
-func writeFile(ctx context.Context, path string, data []byte, renameFile func(temporaryPath string) error) error {
+func writeFile(
+	ctx context.Context, path string, data []byte, checkAttempt func() error, renameFile func(temporaryPath string) error,
+) error {
 	file, err := os.CreateTemp(filepath.Dir(path), temporaryPrefix)
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(file.Close(), writePaced(ctx, file.Name(), data)); err == nil {
+	if err = errors.Join(file.Close(), writePaced(ctx, file.Name(), data, checkAttempt)); err == nil {
 		err = renameFile(file.Name())
 	}
 	if err != nil {
@@ -125,13 +129,17 @@ func (d *directory) Overwrite(ctx context.Context, name string, data []byte) err
 	return d.Put(ctx, name, data)
 }
 
-// writePaced writes data to the empty file at path, and syncs it.
-func writePaced(ctx context.Context, path string, data []byte) (err error) {
+// writePaced writes data to the empty file at path, and syncs it. checkAttempt follows the last open, which may create the
+// file, so that the removal of the file cancels any write that has passed its check.
+func writePaced(ctx context.Context, path string, data []byte, checkAttempt func() error) (err error) {
 	file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
+	if err := checkAttempt(); err != nil {
+		return err
+	}
 	for offset := 0; offset < len(data); offset += chunkBytes {
 		start, end := time.Now(), min(offset+chunkBytes, len(data))
 		if _, err := file.Write(data[offset:end]); err != nil {

@@ -18,7 +18,7 @@ const sniffBytes = 512
 type checkingTransport struct{ http.RoundTripper }
 
 func (t checkingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := t.RoundTripper.RoundTrip(request)
+	response, err := sendTracked(t.RoundTripper, request)
 	if err != nil || (response.StatusCode != http.StatusOK && response.StatusCode != http.StatusNotFound) {
 		return response, err
 	}

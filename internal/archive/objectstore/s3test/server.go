@@ -57,6 +57,8 @@ type version struct {
 // Server has one versioned bucket of any name. It checks no signature.
 type Server struct {
 	URL string
+	// IgnoresConditions makes every PUT unconditional.
+	IgnoresConditions atomic.Bool
 
 	selectFault atomic.Pointer[FaultSelector]
 	mutex       sync.Mutex
@@ -144,7 +146,7 @@ func (s *Server) applyRequest(
 		}
 		return http.StatusOK, s.formatPage(key, max(query.Get("start-after"), query.Get("continuation-token")))
 	case http.MethodPut:
-		if !isConditionMet(request.Header, versions) {
+		if !s.IgnoresConditions.Load() && !isConditionMet(request.Header, versions) {
 			return http.StatusPreconditionFailed, nil
 		}
 		s.putCount++

@@ -1,0 +1,128 @@
+package archive
+
+import (
+	"context"
+	"io"
+	"io/fs"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
+	"github.com/seqkv/seqkv/internal/archive/objectstore/s3test"
+)
+
+func fenceArchive(t *testing.T, objects objectstore.Store, version uint64) *Eraser {
+	eraser, err := OpenEraser(t.Context(), objects)
+	require.NoError(t, err)
+	require.NoError(t, eraser.FenceArchivers(t.Context(), version))
+	return eraser
+}
+
+func TestErasureCancelsFileWriteThatHasPassedTheFence(t *testing.T) {
+	t.Parallel()
+	r := &repository{objects: openDirectory(t), clusterID: "00000000-0000-0000-0000-000000000001"}
+	require.NoError(t, r.claimDestination(t.Context()))
+	paused, resumed, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	go func() {
+		result <- objectstore.CreateObject(t.Context(), r.objects, "log/1", []byte("hidden"), func() error {
+			close(paused)
+			<-resumed
+			return nil
+		})
+	}()
+	<-paused
+	fenceArchive(t, r.objects, 2)
+	close(resumed)
+	require.Error(t, <-result)
+	require.ErrorIs(t, r.objects.CheckExists(t.Context(), "log/1"), fs.ErrNotExist)
+}
+
+func TestErasureWaitsForPutThatBucketMayExecuteLate(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t)
+	server, objects := openMockBucket(t)
+	server.IgnoresConditions.Store(true)
+	stop := startArchiver(t, source.client, objects, testConfig)
+	waitForVersion(t, objects, 0)
+	var isDelayed atomic.Bool
+	delay, endDelay := context.WithCancel(t.Context())
+	defer endDelay()
+	server.SetFaults(func(method, key string) s3test.Fault {
+		if s, _ := parseSegmentName(key); method == http.MethodPut && s.end.Version > 0 && !isDelayed.Swap(true) {
+			<-delay.Done()
+		}
+		return s3test.None
+	})
+	source.put("secret/1", "hidden")
+	version := deleteSecrets(source)
+	waitForVersion(t, objects, version)
+	eraser := fenceArchive(t, objects, version)
+	waitUntil(t, "the archiver reports its request", func() bool {
+		err := eraser.WaitForWriters(t.Context(), version, 0, io.Discard)
+		return err != nil && strings.Contains(err.Error(), "got no answer")
+	})
+	stop()
+	require.ErrorContains(t, eraser.WaitForWriters(t.Context(), version, 0, io.Discard), "got no answer")
+	eraser.Now = func() int64 { return source.client.Now() + (objectstore.RequestLifetime + time.Second).Microseconds() }
+	require.NoError(t, eraser.WaitForWriters(t.Context(), version, 0, io.Discard))
+}
+
+// disconnectedCluster has only a clock.
+type disconnectedCluster struct{ Cluster }
+
+func (disconnectedCluster) Now() int64 { return time.Now().UnixMicro() }
+
+func TestErasureWaitsForBucketWriterThatNoStoreKnows(t *testing.T) {
+	t.Parallel()
+	_, objects := openMockBucket(t)
+	a := NewArchiver(disconnectedCluster{}, objects, testConfig)
+	a.clusterID = "00000000-0000-0000-0000-000000000001"
+	require.NoError(t, a.claimDestination(t.Context()))
+	require.NoError(t, a.putRows(t.Context(), "log/1", nil, 1))
+	// The archiver is paused in another putRows.
+	activeVersion := new(uint64(1))
+	a.fence.activeVersions.Store(activeVersion, nil)
+	eraser := fenceArchive(t, objects, 2)
+	ctx, cancel := context.WithCancel(t.Context())
+	var task sync.WaitGroup
+	task.Go(func() { a.acknowledgeFences(ctx) })
+	defer func() { cancel(); task.Wait() }()
+	require.ErrorContains(t, eraser.WaitForWriters(ctx, 2, fencePollInterval*3/2, io.Discard), "has not confirmed")
+	a.fence.activeVersions.Delete(activeVersion)
+	require.NoError(t, eraser.WaitForWriters(ctx, 2, time.Minute, io.Discard))
+	require.ErrorIs(t, a.putRows(ctx, "log/2", nil, 1), errFenced)
+
+	require.ErrorContains(t, eraser.WaitForWriters(ctx, 3, 0, io.Discard), "has not confirmed")
+	a.writer.release(ctx)
+	require.NoError(t, eraser.WaitForWriters(ctx, 3, 0, io.Discard))
+}
+
+// badSectorStore fails each read of the head and the fence with EIO.
+type badSectorStore struct{ objectstore.Store }
+
+func (s badSectorStore) Get(ctx context.Context, name string) ([]byte, error) {
+	if name == fenceName || name == headName {
+		return nil, syscall.EIO
+	}
+	return s.Store.Get(ctx, name)
+}
+
+func TestUnreadableFenceStopsOnlyEarlierRows(t *testing.T) {
+	t.Parallel()
+	objects := openDirectory(t)
+	source := archiveSecrets(t, objects)
+	eraser, err := OpenEraser(t.Context(), badSectorStore{objects})
+	require.NoError(t, err)
+	require.ErrorIs(t, eraser.FenceArchivers(t.Context(), 3), syscall.EIO)
+	a := NewArchiver(source.client, badSectorStore{objects}, testConfig)
+	runArchiver(t, a)
+	waitForVersion(t, objects, source.put("other", "later").Version)
+	require.ErrorIs(t, a.putRows(t.Context(), "log/1", nil, 2), errFenced)
+}
