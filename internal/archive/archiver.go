@@ -184,9 +184,9 @@ func (a *Archiver) skipTruncatedLog(ctx context.Context, cause error) error {
 	}
 	last := *a.archived.Load()
 	a.minRetainedSequence = last.Sequence + 1
-	segments, err := a.listSegments(ctx, last.Sequence+1)
-	if err == nil && len(segments) > 0 {
-		a.setArchived(segments[len(segments)-1].end)
+	end, err := a.findLogEnd(ctx, last)
+	if end != last {
+		a.setArchived(end)
 		return nil
 	}
 	a.hadBase = false

@@ -54,6 +54,11 @@ func (p Position) String() string {
 	return fmt.Sprintf("version %d (%s)", p.Version, time.UnixMicro(p.Time).UTC().Format(time.RFC3339Nano))
 }
 
+// comparePositions puts the history after a forced recovery last. That uses sequences again, but has higher versions.
+func comparePositions(a, b Position) int {
+	return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Sequence, b.Sequence))
+}
+
 func getPositionAfter(batch *pb.ChangeBatch) Position {
 	return Position{Sequence: batch.Sequence, Version: batch.LastVersion, Time: batch.Time}
 }
@@ -89,7 +94,7 @@ type manifest struct {
 }
 
 func compareEnds(a, b *manifest) int {
-	return cmp.Or(cmp.Compare(a.End.Sequence, b.End.Sequence), cmp.Compare(a.End.Time, b.End.Time))
+	return cmp.Or(comparePositions(a.End, b.End), cmp.Compare(a.End.Time, b.End.Time))
 }
 
 // catalog is the content of an archive at one time.
@@ -157,7 +162,17 @@ func (r *repository) listSegments(ctx context.Context, minSequence uint64) (segm
 			segments = append(segments, s)
 		}
 	}
+	slices.SortStableFunc(segments, func(a, b segment) int { return comparePositions(a.end, b.end) })
 	return segments, err
+}
+
+// findLogEnd returns the end of the last segment, or known if that is later.
+func (r *repository) findLogEnd(ctx context.Context, known Position) (Position, error) {
+	segments, err := r.listSegments(ctx, known.Sequence+1)
+	if err != nil || len(segments) == 0 || comparePositions(segments[len(segments)-1].end, known) < 0 {
+		return known, err
+	}
+	return segments[len(segments)-1].end, nil
 }
 
 func (c *catalog) countObjects() int {
@@ -169,7 +184,7 @@ func (c *catalog) countObjects() int {
 }
 
 func (c *catalog) raiseHead(position Position) {
-	if position.Sequence > c.head.Sequence {
+	if comparePositions(position, c.head) > 0 {
 		c.head = position
 	}
 }
@@ -224,7 +239,7 @@ func (r *repository) loadBases(ctx context.Context, c *catalog) error {
 func (c *catalog) findChain(start Position) (chain []segment, end Position) {
 	end = start
 	for _, s := range c.segments {
-		if s.start.Sequence <= end.Sequence && end.Sequence < s.end.Sequence {
+		if comparePositions(s.start, end) <= 0 && comparePositions(end, s.end) < 0 {
 			chain, end = append(chain, s), s.end
 		}
 	}
@@ -234,7 +249,7 @@ func (c *catalog) findChain(start Position) (chain []segment, end Position) {
 // reaches reports whether the log continues base without a gap through the batch with sequence.
 func (c *catalog) reaches(base *manifest, sequence uint64) bool {
 	_, end := c.findChain(base.Start)
-	return end.Sequence >= sequence
+	return end.Sequence >= sequence && end.Version >= base.End.Version
 }
 
 // loadSegment returns the batches of s, which it has checked.

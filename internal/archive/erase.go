@@ -49,10 +49,8 @@ func OpenEraser(ctx context.Context, objects objectstore.Store) (*Eraser, error)
 	var end Position
 	if err := r.withMediaChecks().getJSON(ctx, headName, &end); err != nil && !errors.Is(err, ErrDamaged) {
 		return nil, err
-	} else if segments, err := r.listSegments(ctx, end.Sequence+1); err != nil {
+	} else if end, err = r.findLogEnd(ctx, end); err != nil {
 		return nil, err
-	} else if len(segments) > 0 {
-		end = segments[len(segments)-1].end
 	}
 	archiveID, err := r.ensureID(ctx, "")
 	now := func() int64 { return time.Now().UnixMicro() }
@@ -90,11 +88,7 @@ func (e *Eraser) ExtendLog(ctx context.Context, cluster Cluster, sequence uint64
 	if err := a.findStart(ctx); err != nil || a.archived.Load().Sequence >= sequence {
 		return err
 	}
-	start := *a.archived.Load()
-	segments, err := a.listSegments(ctx, start.Sequence+1)
-	if len(segments) > 0 {
-		start = segments[len(segments)-1].end
-	}
+	start, err := a.findLogEnd(ctx, *a.archived.Load())
 	if err == nil && start.Sequence < sequence {
 		err = a.archiveLog(ctx, start, sequence, func(Position) {})
 	}

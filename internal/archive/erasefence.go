@@ -83,12 +83,9 @@ func (a *Archiver) loadFence(ctx context.Context) (uint64, error) {
 	} else if version, isEstimated := a.fence.getEstimate(); isEstimated {
 		return version, nil
 	}
-	end := *a.archived.Load()
-	segments, err := a.listSegments(ctx, end.Sequence+1)
+	end, err := a.findLogEnd(ctx, *a.archived.Load())
 	if err != nil {
 		return 0, err
-	} else if len(segments) > 0 {
-		end = segments[len(segments)-1].end
 	}
 	return a.fence.raiseVersion(end.Version, true), nil
 }

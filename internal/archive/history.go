@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,7 +40,7 @@ func ReadHistory(
 		position = c.bases[0].Start
 	}
 	for _, s := range c.segments {
-		if s.start.Sequence < position.Sequence {
+		if comparePositions(s.start, position) < 0 {
 			position = s.start
 		}
 	}
@@ -65,10 +64,10 @@ func ReadHistory(
 		return batches, err
 	}
 	// Ordered by their start, overlapping segments leave no gap that a later one would have filled.
-	slices.SortStableFunc(segments, func(a, b segment) int { return cmp.Compare(a.start.Sequence, b.start.Sequence) })
+	slices.SortStableFunc(segments, func(a, b segment) int { return comparePositions(a.start, b.start) })
 	err = visitInOrder(ctx, segments, load, func(_ segment, batches []*pb.ChangeBatch) error {
 		for _, batch := range batches {
-			if batch.Sequence <= position.Sequence {
+			if comparePositions(getPositionAfter(batch), position) <= 0 {
 				continue
 			}
 			skipTo(batch.FirstVersion - 1)

@@ -85,7 +85,7 @@ func (a *Archiver) trackInventory(ctx context.Context) error {
 }
 
 func (a *Archiver) updateInventory(ctx context.Context) (*catalog, error) {
-	next, archived := &inventory{startTime: time.Now()}, a.archived.Load().Sequence
+	next, archived := &inventory{startTime: time.Now()}, *a.archived.Load()
 	if err := a.claimDestination(ctx); err != nil {
 		return nil, err
 	}
@@ -96,7 +96,7 @@ func (a *Archiver) updateInventory(ctx context.Context) (*catalog, error) {
 	next.base, next.unfinished = c.findNewest(c.bases, archived), c.findNewest(c.unfinished, archived)
 	if next.base == nil && len(c.bases) > 0 {
 		_, start := c.findChain(c.bases[len(c.bases)-1].Start)
-		if err := a.rewriteMissingLog(ctx, c, start, archived, func(Position) {}); err != nil {
+		if err := a.rewriteMissingLog(ctx, c, start, archived.Sequence, func(Position) {}); err != nil {
 			return nil, err
 		}
 	}
@@ -119,10 +119,10 @@ func (a *Archiver) updateInventory(ctx context.Context) (*catalog, error) {
 	return c, nil
 }
 
-// findNewest returns the last of bases that the log continues through sequence, or nil.
-func (c *catalog) findNewest(bases []*manifest, sequence uint64) *manifest {
+// findNewest returns the last of bases that the log continues through position, or nil.
+func (c *catalog) findNewest(bases []*manifest, position Position) *manifest {
 	for _, base := range slices.Backward(bases) {
-		if c.reaches(base, max(sequence, base.End.Sequence)) {
+		if _, end := c.findChain(base.Start); comparePositions(end, position) >= 0 && comparePositions(end, base.End) >= 0 {
 			return base
 		}
 	}

@@ -115,7 +115,7 @@ func (p *Plan) verify(
 	isReached := func() bool {
 		if point == (RestorePoint{}) {
 			// Batches after the last commit have outcomes and the lag of the expiry clock.
-			return p.Target.Sequence >= c.head.Sequence
+			return comparePositions(p.Target, c.head) >= 0
 		}
 		return point.Version != nil && p.Target.Version >= *point.Version
 	}
@@ -142,7 +142,7 @@ func (p *Plan) verify(
 			return nil
 		})
 	}
-	isIdle := err == nil && point.Time != nil && p.Target.Sequence >= c.head.Sequence &&
+	isIdle := err == nil && point.Time != nil && comparePositions(p.Target, c.head) >= 0 &&
 		point.Time.UnixMicro() <= c.head.Time
 	if isReached() || isIdle || errors.Is(err, errReached) {
 		return true, nil

@@ -64,7 +64,12 @@ func (a *Archiver) enforceRetention(ctx context.Context) error {
 
 // findOldestRetained returns the last base that can restore the start of the retention period, or nil.
 func (a *Archiver) findOldestRetained(c *catalog) (oldest *manifest) {
+	var startVersion uint64
 	for _, base := range c.bases {
+		if startVersion = max(startVersion, base.Start.Version); base.Start.Version < startVersion {
+			// A forced recovery has discarded its history.
+			continue
+		}
 		age := a.cluster.Now() - base.End.Time
 		if age >= a.config.Retention.Microseconds() && c.reaches(base, base.End.Sequence) {
 			oldest = base

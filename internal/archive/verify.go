@@ -60,7 +60,7 @@ func (p *Plan) verifyEarlierBase(
 	end, errJoined := base.Start, errors.New("the log of the plan is reached")
 	err = p.repository.visitChain(ctx, p.catalog, base.Start, func(s segment, _ []*pb.ChangeBatch) error {
 		advance(1)
-		if end = s.end; end.Sequence >= p.base.Start.Sequence {
+		if end = s.end; comparePositions(end, p.base.Start) >= 0 {
 			return errJoined
 		}
 		return nil

@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// putHistory writes an empty base at start, and segments with batchCounts batches. Each puts a key named after its version.
+func putHistory(t *testing.T, r *repository, start Position, batchCounts ...int) {
+	base := newManifest(start, 1)
+	require.NoError(t, r.putJSON(t.Context(), base.name, base))
+	for _, batchCount := range batchCounts {
+		s, records := segment{start, start}, []byte(nil)
+		for range batchCount {
+			version := s.end.Version + 1
+			event := &txn.Event{Version: version, Changes: []txn.Change{{Kind: txn.MutationPut, Key: fmt.Append(nil, version)}}}
+			batch := &pb.ChangeBatch{
+				Sequence: s.end.Sequence + 1, FirstVersion: version, LastVersion: version, Events: [][]byte{txn.AppendEvent(nil, event)},
+			}
+			var err error
+			records, err = appendMessage(records, batch)
+			require.NoError(t, err)
+			s.end = getPositionAfter(batch)
+		}
+		require.NoError(t, r.putRecords(t.Context(), s.getName(), records))
+		start = s.end
+	}
+}
+
+func TestSegmentsOfDiscardedHistoryAreNotJoined(t *testing.T) {
+	t.Parallel()
+	// The discarded history ends inside the new one, or after it.
+	for _, discardedCount := range []int{2, 5} {
+		a := NewArchiver(disconnectedCluster{}, openDirectory(t), testConfig)
+		a.clusterID = "00000000-0000-0000-0000-000000000001"
+		require.NoError(t, a.claimDestination(t.Context()))
+		putHistory(t, &a.repository, Position{Sequence: 10, Version: 100}, 2, 2)
+		putHistory(t, &a.repository, Position{Sequence: 11, Version: 0}, discardedCount)
+
+		require.Equal(t, state{"101": "101:", "102": "102:", "103": "103:", "104": "104:"},
+			replayState(t, a.objects, RestorePoint{}, 1))
+		require.Equal(t, state{"1": "1:", "2": "2:"}, replayState(t, a.objects, RestorePoint{Version: new(uint64(2))}, 1))
+		_, err := PlanRestore(t.Context(), a.objects, RestorePoint{Version: new(uint64(50))}, io.Discard)
+		require.ErrorIs(t, err, ErrDamaged)
+		var versions []uint64
+		err = ReadHistory(t.Context(), a.objects, HistoryQuery{Until: math.MaxInt64}, func(Position) {}, func(event *txn.Event) error {
+			versions = append(versions, event.Version)
+			return nil
+		})
+		require.ErrorIs(t, err, ErrDamaged)
+		require.Len(t, versions, discardedCount+4)
+		require.IsIncreasing(t, versions)
+		c, err := a.loadCatalog(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, 100, a.findOldestRetained(c).End.Version)
+		require.EqualValues(t, 100, c.findNewest(c.bases, c.head).End.Version)
+	}
+}
