@@ -4,8 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // identityName is an object that no restore needs. An archive of an earlier release lacks it.
@@ -15,23 +19,38 @@ const identityName = "id"
 // notices when a location no longer has the archive that it opened.
 type identity struct {
 	ID string
-	// Location is the normalized Config.Location of the last archiver, or empty.
-	Location string
+	// Locations has each normalized Config.Location that is known to lead to the archive with ID.
+	Locations []string
 }
 
-// ensureID returns the ID of the archive. It writes a new one if there is none, or if the last archiver had another
-// location, because the archive may then be a copy. location is empty unless the caller is an archiver.
+// ensureID returns the ID of the archive. It writes a new one if there is none, or if location is not known to lead
+// to the same archive, because that may then be a copy. location is empty unless the caller is an archiver.
 func (r *repository) ensureID(ctx context.Context, location string) (string, error) {
 	location = normalizeLocation(location)
 	var stored identity
 	if err := r.getJSON(ctx, identityName, &stored); err != nil && !errors.Is(err, ErrDamaged) {
 		return "", err
-	} else if stored.ID != "" && (location == "" || location == stored.Location) {
+	} else if stored.ID != "" && (location == "" || slices.Contains(stored.Locations, location)) {
 		return stored.ID, nil
-	} else if stored.ID == "" || stored.Location != "" {
-		stored.ID = rand.Text()
 	}
-	return stored.ID, r.putJSON(ctx, identityName, identity{ID: stored.ID, Location: location})
+	isAlias := func(known string) bool { return isSameDirectory(known, location) }
+	if stored.ID == "" || (len(stored.Locations) > 0 && !slices.ContainsFunc(stored.Locations, isAlias)) {
+		stored = identity{ID: rand.Text()}
+	}
+	return stored.ID, r.putIdentity(ctx, stored, location)
+}
+
+func (r *repository) putIdentity(ctx context.Context, stored identity, location string) error {
+	if location != "" {
+		stored.Locations = append(stored.Locations, location)
+	}
+	return r.putJSON(ctx, identityName, stored)
+}
+
+func isSameDirectory(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
 // normalizeLocation removes trailing slashes, and makes the path of a directory absolute. It keeps "" unchanged.
@@ -53,4 +72,22 @@ func (a *Archiver) loadID(ctx context.Context) {
 		}
 		return err
 	})
+	for wakeup.Sleep(ctx, segmentInterval) {
+		_ = retry(ctx, "identify the archive", func() error { return a.adoptID(ctx) })
+	}
+}
+
+// adoptID takes over the ID that an archiver with another location has written. In a copy, this one would not see it.
+func (a *Archiver) adoptID(ctx context.Context) error {
+	var stored identity
+	if err := a.getJSON(ctx, identityName, &stored); errors.Is(err, ErrDamaged) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	a.archiveID.Store(stored.ID)
+	if location := normalizeLocation(a.config.Location); location != "" && !slices.Contains(stored.Locations, location) {
+		return a.putIdentity(ctx, stored, location)
+	}
+	return nil
 }

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
-	"github.com/seqkv/seqkv/internal/knownissue"
 )
 
 func requireArchiveID(t *testing.T, objects objectstore.Store, location string) string {
@@ -28,7 +26,7 @@ func TestEquivalentLocationKeepsArchiveID(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSecondPathChangesArchiveID(t *testing.T) {
+func TestSecondPathKeepsArchiveID(t *testing.T) {
 	t.Parallel()
 	directory, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
 	if err := os.Symlink(directory, link); err != nil {
@@ -36,9 +34,26 @@ func TestKnownIssueSecondPathChangesArchiveID(t *testing.T) {
 	}
 	objects, err := objectstore.Open(directory, objectstore.BucketOptions{})
 	require.NoError(t, err)
-	var symptom error
-	if requireArchiveID(t, objects, directory) != requireArchiveID(t, objects, link) {
-		symptom = errors.New("the archive has a new ID, so an erasure waits for the archiver of the former one")
+	require.Equal(t, requireArchiveID(t, objects, directory), requireArchiveID(t, objects, link))
+}
+
+func TestArchiversOnDifferentMachinesShareArchiveID(t *testing.T) {
+	t.Parallel()
+	source, objects := startCluster(t), openDirectory(t)
+	start := func(location string) *Archiver {
+		config := testConfig
+		config.Location = location
+		a := NewArchiver(source.client, objects, config)
+		runArchiver(t, a)
+		waitUntil(t, "the archiver has an ID", func() bool { return a.archiveID.Load() != nil })
+		return a
 	}
-	knownissue.ExpectFailure(t, "second-path-changes-archive-id", symptom)
+	first, second := start("first mount"), start("second mount")
+	waitUntil(t, "both locations are recorded", func() bool {
+		var stored identity
+		return first.getJSON(t.Context(), identityName, &stored) == nil && len(stored.Locations) == 2
+	})
+	expected := second.archiveID.Load()
+	require.Equal(t, expected, first.archiveID.Load())
+	require.Equal(t, expected, start("first mount").archiveID.Load())
 }
