@@ -84,6 +84,8 @@ type Archiver struct {
 	archived atomic.Pointer[Position]
 	// coveredTime is the last time whose acknowledged commits are all archived, or nil if that is unknown.
 	coveredTime atomic.Pointer[time.Time]
+	// earlierHeadTime is when a head of an earlier release was last read, or nil once the recorded start is current.
+	earlierHeadTime atomic.Pointer[time.Time]
 	// partStarts has, for each *partResult in progress, a batch that all of its pages include.
 	partStarts sync.Map
 	// inventory is nil before the first listing, and after the loss of an object.
@@ -237,8 +239,8 @@ func (a *Archiver) findStart(ctx context.Context) error {
 		return errRestoring
 	}
 	a.clusterID = status.ClusterId
-	var start Position
-	if err = a.withMediaChecks().getJSON(ctx, headName, &start); errors.Is(err, ErrDamaged) {
+	start, err := a.readHead(ctx)
+	if errors.Is(err, ErrDamaged) {
 		start, err = a.findStartWithoutHead(ctx)
 	}
 	if err != nil {

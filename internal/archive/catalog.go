@@ -119,10 +119,8 @@ type headRecord struct {
 	Position
 	// MaintainsStart is false if the writer is an earlier release, whose retention leaves the recorded start stale.
 	MaintainsStart bool
-}
-
-func (r *repository) putHead(ctx context.Context, head Position) error {
-	return r.putJSON(ctx, headName, headRecord{Position: head, MaintainsStart: true})
+	// IsStartStale is set while the writer shares the archive with such a release.
+	IsStartStale bool `json:",omitempty"`
 }
 
 func (r *repository) loadCatalog(ctx context.Context) (*catalog, error) {
@@ -143,7 +141,7 @@ func (r *repository) loadCatalog(ctx context.Context) (*catalog, error) {
 	} else if len(c.segments) > 0 {
 		c.raiseHead(c.segments[len(c.segments)-1].end)
 	}
-	if headErr == nil && !head.MaintainsStart {
+	if headErr == nil && (!head.MaintainsStart || head.IsStartStale) {
 		return c, nil
 	}
 	// The retention raises the start before it deletes, so that is read last.

@@ -3,10 +3,9 @@ package archive
 import (
 	"path"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/seqkv/seqkv/internal/knownissue"
 )
 
 func TestResumedBaseHasManifestForEarlierReleases(t *testing.T) {
@@ -49,13 +48,18 @@ func TestRetentionAfterRollbackIsNoLoss(t *testing.T) {
 	require.NoError(t, a.verifyAllVersions())
 }
 
-func TestKnownIssueRetentionOfConcurrentEarlierArchiverIsReportedAsLoss(t *testing.T) {
+func TestRetentionOfConcurrentEarlierArchiverIsNoLoss(t *testing.T) {
 	t.Parallel()
 	a := archiveTwoBases(t)
 	a.deleteOldestBase()
-	err := a.verifyAllVersions()
-	if err != nil {
-		require.ErrorContains(t, err, "cannot restore versions 1 to 3")
-	}
-	knownissue.ExpectFailure(t, "false-gap-with-mixed-archivers", err)
+	waitUntil(t, "the head of this release reports the earlier one", func() bool {
+		return a.putJSON(t.Context(), headName, a.archived.Load()) == nil &&
+			a.putHead(t.Context(), *a.archived.Load()) == nil && a.verifyAllVersions() == nil
+	})
+
+	a.earlierHeadTime.Store(new(time.Now().Add(-2 * earlierArchiverTimeout)))
+	a.listCatalog()
+	a.extendLog()
+	require.Equal(t, []uint64{1, 4}, a.listCatalog().startVersions)
+	require.NoError(t, a.verifyAllVersions())
 }

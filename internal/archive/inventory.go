@@ -100,6 +100,14 @@ func (a *Archiver) updateInventory(ctx context.Context) (*catalog, error) {
 			return nil, err
 		}
 	}
+	if len(c.bases) > 0 && len(c.startVersions) == 0 {
+		// A failure must not stop the retention, which frees a destination that is full.
+		if err := a.raiseStart(ctx, c, c.getStartVersion()); err == nil {
+			a.confirmStart(next.startTime)
+		} else if ctx.Err() == nil {
+			slog.Warn("will try again to record the start of the archive", "error", err)
+		}
+	}
 	if err := a.checkEarlierVersions(ctx, c, next.base); err != nil {
 		return nil, err
 	}
@@ -132,12 +140,6 @@ func (c *catalog) findNewest(bases []*manifest, position Position) *manifest {
 // checkEarlierVersions repairs or reports each new gap between the start of the archive and newest, which is the base
 // that restores the present, or nil. It returns nil only if c is still current.
 func (a *Archiver) checkEarlierVersions(ctx context.Context, c *catalog, newest *manifest) error {
-	if len(c.bases) > 0 && len(c.startVersions) == 0 {
-		// A failure must not stop the retention, which frees a destination that is full.
-		if err := a.raiseStart(ctx, c, c.getStartVersion()); err != nil && ctx.Err() == nil {
-			slog.Warn("will try again to record the start of the archive", "error", err)
-		}
-	}
 	gaps, nextVersion := c.findListedGaps()
 	for _, gap := range gaps {
 		if oldest := a.findOldestRetained(c); oldest != nil {
