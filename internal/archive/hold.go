@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -14,7 +15,7 @@ import (
 )
 
 // A hold is an empty object that suspends the retention. Its owner renews it under a new name, and an archiver measures
-// for how long it has seen a name, so no wall clock matters.
+// for how long it has seen a name, so no wall clock ends a renewed hold.
 
 const (
 	// holdPrefix is in a directory that exists, because an archiver could not list one that another user had created.
@@ -23,6 +24,10 @@ const (
 	holdRenewalInterval = time.Minute
 	// holdTimeout ends the hold of a process that has died.
 	holdTimeout = time.Hour
+	// holdTimesName has the wall-clock time at which an archiver first saw each hold, for one that restarts. That still
+	// observes a hold for minHoldObservation, in case the clocks differ.
+	holdTimesName      = "holds"
+	minHoldObservation = 5 * holdRenewalInterval
 	// holdReleaseTimeout limits how long the deletion of a hold delays the exit of its owner.
 	holdReleaseTimeout = 5 * time.Second
 )
@@ -71,6 +76,9 @@ func (a *Archiver) checkHolds(ctx context.Context) (isHeld bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if a.holdTimes == nil {
+		a.holdTimes = a.loadHoldTimes(ctx)
+	}
 	holdTimes := map[string]time.Time{}
 	for _, name := range names {
 		if !strings.HasPrefix(name, holdPrefix) {
@@ -89,6 +97,19 @@ func (a *Archiver) checkHolds(ctx context.Context) (isHeld bool, err error) {
 	if isHeld && len(a.holdTimes) == 0 {
 		slog.Info("a restore has suspended the retention")
 	}
+	if isHeld && !maps.Equal(holdTimes, a.holdTimes) {
+		if err := a.putJSON(ctx, holdTimesName, holdTimes); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot record the age of the holds; a restart resets their timeout", "error", err)
+		}
+	}
 	a.holdTimes = holdTimes
 	return isHeld, nil
+}
+
+func (a *Archiver) loadHoldTimes(ctx context.Context) (holdTimes map[string]time.Time) {
+	_ = a.getJSON(ctx, holdTimesName, &holdTimes)
+	for name, firstTime := range holdTimes {
+		holdTimes[name] = time.Now().Add(-min(max(time.Since(firstTime), 0), holdTimeout-minHoldObservation))
+	}
+	return holdTimes
 }

@@ -99,6 +99,25 @@ func TestOnlyRenewedHoldOutlastsTimeout(t *testing.T) {
 	})
 }
 
+func TestAbandonedHoldTimesOutAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		objects := openDirectory(t)
+		require.NoError(t, objects.Put(t.Context(), holdPrefix+"ABANDONED", nil))
+		var actual []bool
+		for range 2 {
+			a := NewArchiver(nil, objects, testConfig)
+			for _, delay := range []time.Duration{0, holdTimeout * 2 / 3} {
+				time.Sleep(delay)
+				isHeld, err := a.checkHolds(t.Context())
+				require.NoError(t, err)
+				actual = append(actual, isHeld)
+			}
+		}
+		require.Equal(t, []bool{true, true, true, false}, actual)
+	})
+}
+
 func TestRetentionKeepsUnrelatedFiles(t *testing.T) {
 	t.Parallel()
 	a := archiveTwoBases(t)
