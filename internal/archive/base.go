@@ -35,7 +35,7 @@ var errPartFull = errors.New("part is full")
 func newManifest(start Position, now int64) *manifest {
 	directory := fmt.Sprintf("%s/%020d-%d", baseDirectory, start.Sequence, now)
 	return &manifest{
-		Directory: directory, Start: start, End: start, name: path.Join(directory, manifestName),
+		Directory: directory, Start: start, End: start, name: newManifestName(directory),
 		Pending: []*pb.PageRequest{{}, {HasOutcomes: true}},
 	}
 }
@@ -66,7 +66,7 @@ func (a *Archiver) takeBase(ctx context.Context, base *manifest) error {
 	}
 	if err := a.putJSON(ctx, base.name, base); err != nil {
 		return err
-	} else if err := a.copyResumedManifest(ctx, base); err != nil {
+	} else if err := a.copyManifest(ctx, base); err != nil {
 		return err
 	}
 	slog.Info("base is complete", "directory", base.Directory, "parts", len(base.Parts), "restorable_from", base.End,
@@ -74,12 +74,9 @@ func (a *Archiver) takeBase(ctx context.Context, base *manifest) error {
 	return nil
 }
 
-// copyResumedManifest gives a resumed base a manifestName, which is the only name that earlier releases read.
-func (r *repository) copyResumedManifest(ctx context.Context, base *manifest) error {
+// copyManifest gives a base a manifestName, which is the only name that earlier releases read.
+func (r *repository) copyManifest(ctx context.Context, base *manifest) error {
 	name := path.Join(base.Directory, manifestName)
-	if name == base.name {
-		return nil
-	}
 	encoded, err := json.Marshal(base)
 	if err != nil {
 		return err

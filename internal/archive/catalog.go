@@ -27,8 +27,8 @@ const (
 	logDirectory     = "log"
 	// headName has a position that the log has reached, which reveals the loss of its last segments.
 	headName = "head"
-	// A base has progressName until it is complete, and then manifestName. An archiver that has resumed it adds a
-	// random suffix to that, because the first one may still run, and a replaced manifest could have an earlier End.
+	// A base has progressName until it is complete, and then manifestName. Each archiver that completes it first writes
+	// that with a random suffix, because another may complete it too, and replace it by one with a later End.
 	manifestName = "manifest"
 	progressName = "progress"
 	partPrefix   = "range-"
@@ -40,6 +40,10 @@ const (
 // baseObjectPattern matches the names that archivers write in baseDirectory.
 var baseObjectPattern = regexp.MustCompile(fmt.Sprintf(`^%s/\d{20}-\d+/(%s(-[A-Z2-7]+)?|%s|%s[A-Z2-7]+)$`,
 	baseDirectory, manifestName, progressName, partPrefix))
+
+func newManifestName(directory string) string {
+	return path.Join(directory, manifestName+"-"+rand.Text())
+}
 
 func isManifest(name string) bool { return strings.HasPrefix(path.Base(name), manifestName) }
 
@@ -219,14 +223,14 @@ func (r *repository) loadBases(ctx context.Context, c *catalog) error {
 			c.bases = append(c.bases, base)
 			c.raiseHead(base.End)
 		default:
-			base.name = path.Join(directory, manifestName+"-"+rand.Text())
+			base.name = newManifestName(directory)
 			c.unfinished = append(c.unfinished, base)
 		}
 	}
 	slices.SortFunc(c.bases, func(a, b *manifest) int {
 		return cmp.Or(cmp.Compare(a.Directory, b.Directory), compareEnds(a, b))
 	})
-	// A resumed base has two copies of its manifest.
+	// A base has two copies of its manifest.
 	c.bases = slices.CompactFunc(c.bases, func(a, b *manifest) bool {
 		return a.Directory == b.Directory && a.End == b.End && slices.Equal(a.Parts, b.Parts)
 	})

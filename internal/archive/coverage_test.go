@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/pb"
 )
@@ -116,6 +117,34 @@ func TestResumedBaseKeepsEarlierManifest(t *testing.T) {
 	require.NoError(t, a.probeObjects(t.Context()))
 }
 
+// Without conditional writes or hard links, the copy of a resumed base's manifest can replace manifestName.
+func TestReplacedManifestLosesNoVersion(t *testing.T) {
+	t.Parallel()
+	a := newSteppedArchiver(t)
+	base := newManifest(*a.archived.Load(), a.cluster.Now())
+	require.NoError(t, a.putJSON(t.Context(), path.Join(base.Directory, progressName), base))
+	resumed := a.listCatalog().unfinished[0]
+	a.completeBase(base)
+	a.source.put("key", "2")
+	a.completeBase(resumed)
+	require.NoError(t, a.putJSON(t.Context(), path.Join(base.Directory, manifestName), resumed))
+	a.requireRestorable(1)
+}
+
+// keepSingleManifest deletes all manifests of base but one, and returns the name of that.
+func keepSingleManifest(t *testing.T, objects objectstore.Store, base *manifest) string {
+	kept := path.Join(base.Directory, manifestName)
+	waitUntil(t, "the manifest is copied", func() bool { return objects.CheckExists(t.Context(), kept) == nil })
+	names, err := objects.List(t.Context(), base.Directory, kept)
+	require.NoError(t, err)
+	for _, name := range names {
+		if isManifest(name) {
+			require.NoError(t, objects.Delete(t.Context(), name))
+		}
+	}
+	return kept
+}
+
 func TestLostSegmentBeforeNewestBaseIsRewritten(t *testing.T) {
 	a, initialCount := archiveTwoBases(t), getGapCount(t)
 	require.NoError(t, a.objects.Delete(t.Context(), a.findSegmentName(2)))
@@ -131,7 +160,7 @@ func TestLostSegmentBeforeNewestBaseIsRewritten(t *testing.T) {
 func TestIrreparableLossBeforeNewestBaseIsCountedOnce(t *testing.T) {
 	for expected, selectName := range map[string]func(*steppedArchiver) string{
 		"versions 2 to 3": func(a *steppedArchiver) string { return a.findSegmentName(2) },
-		"versions 1 to 3": func(a *steppedArchiver) string { return path.Join(a.listCatalog().bases[0].Directory, manifestName) },
+		"versions 1 to 3": func(a *steppedArchiver) string { return keepSingleManifest(t, a.objects, a.listCatalog().bases[0]) },
 	} {
 		a, initialCount := archiveTwoBases(t), getGapCount(t)
 		a.hooks.truncateLog(t)

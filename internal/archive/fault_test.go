@@ -87,6 +87,7 @@ func TestLostObjectsEndReadinessUntilRepaired(t *testing.T) {
 			waitForVersion(t, objects, source.put("a", "1").Version)
 			plan := waitForVersion(t, objects, source.put("b", "2").Version)
 
+			keepSingleManifest(t, objects, plan.base)
 			waitForHead(t, archiver, 2)
 			cluster.minSequence.Store(plan.Target.Sequence)
 			objects.gate.Lock()

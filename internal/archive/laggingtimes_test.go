@@ -84,6 +84,7 @@ func TestRestoreByTimeRefusesLaggingTimes(t *testing.T) {
 	waitForVersion(t, objects, inBase.Version)
 	inLog := source.put("log", "value")
 	plan := waitForVersion(t, objects, inLog.Version)
+	keepSingleManifest(t, objects, plan.base)
 	stop()
 	plan.base.End.Time, plan.base.ExpiryClockLag = plan.base.End.Time-testClockLag, nil
 	require.NoError(t, plan.repository.putJSON(t.Context(), path.Join(plan.base.Directory, manifestName), plan.base))
