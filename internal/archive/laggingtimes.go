@@ -8,6 +8,10 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
+// errUnknownLag refuses a restore by time whose last batch is dated by the expiry clock.
+var errUnknownLag = fmt.Errorf("%w: the second release archived this period, so its commit times may be too early; "+
+	"choose a version with 'seqkv history'", ErrDamaged)
+
 // checkLaggingTimes returns an error if one of outcomes, which a restore to p would include, was committed after
 // p.Time. That is possible only in a base or a batch without expiryClockLag, which is dated by the expiry clock. Its
 // only cluster times are those of the IDs, which precede their commits. See journal/commit-times.md.

@@ -98,6 +98,20 @@ func TestRestoreByTimeRefusesLaggingTimes(t *testing.T) {
 	require.Len(t, replayState(t, objects, RestorePoint{Version: &inLog.Version}, 1), 2)
 }
 
+func TestRestoreByTimeRefusesLaggingCommitOfEarlierID(t *testing.T) {
+	t.Parallel()
+	a := newSteppedArchiver(t)
+	a.addBase()
+	a.cluster = version4Cluster{a.cluster}
+	transaction := &seqkv.Transaction{ID: a.source.DB.NewID(), Mutations: []seqkv.Mutation{{Kind: seqkv.MutationPut, Key: []byte("late")}}}
+	time.Sleep(50 * time.Millisecond)
+	outcome, err := a.source.DB.Commit(t.Context(), transaction)
+	require.NoError(t, err)
+	a.extendLog()
+	_, err = PlanRestore(t.Context(), a.objects, RestorePoint{Time: new(time.UnixMicro(outcome.CommitTime - 25_000))}, io.Discard)
+	require.ErrorContains(t, err, "commit times may be too early")
+}
+
 // singleBatchHistory has one batch, which deletes an expired key.
 type singleBatchHistory struct {
 	store.History

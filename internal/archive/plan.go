@@ -111,6 +111,7 @@ func (p *Plan) verify(
 		return false, err
 	}
 	p.Target, p.expiryClockLag = p.base.Start, *cmp.Or(p.base.ExpiryClockLag, new(int64))
+	hasClusterTime := p.base.ExpiryClockLag != nil
 	errReached := errors.New("restore point is reached")
 	isReached := func() bool {
 		if point == (RestorePoint{}) {
@@ -134,6 +135,7 @@ func (p *Plan) verify(
 				}
 				p.Target, p.horizon = getPositionAfter(batch), batch.Horizon
 				p.expiryClockLag = batch.GetExpiryClockLag()
+				hasClusterTime = batch.ExpiryClockLag != nil
 				if isReached() {
 					p.Target.Version = *cmp.Or(point.Version, &batch.LastVersion)
 					return errReached
@@ -145,6 +147,9 @@ func (p *Plan) verify(
 	isIdle := err == nil && point.Time != nil && comparePositions(p.Target, c.head) >= 0 &&
 		point.Time.UnixMicro() <= c.head.Time
 	if isReached() || isIdle || errors.Is(err, errReached) {
+		if point.Time != nil && !hasClusterTime {
+			return true, errUnknownLag
+		}
 		return true, nil
 	} else if err == nil {
 		err = fmt.Errorf("%w: its log ends or has a gap after batch %d, before the restore point",
