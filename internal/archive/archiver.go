@@ -268,8 +268,8 @@ func (a *Archiver) findStartWithoutHead(ctx context.Context) (Position, error) {
 	return a.fetchHead(ctx)
 }
 
-func (a *Archiver) waitUntilArchived(ctx context.Context, sequence uint64) error {
-	for a.archived.Load().Sequence < sequence {
+func (a *Archiver) waitUntilArchived(ctx context.Context, position Position) error {
+	for comparePositions(*a.archived.Load(), position) < 0 {
 		if !wakeup.Sleep(ctx, pollInterval) {
 			return ctx.Err()
 		}
@@ -287,7 +287,7 @@ func (a *Archiver) trackHead(ctx context.Context) error {
 				return err
 			} else if err := a.probeObjects(ctx); err != nil {
 				return err
-			} else if err := a.waitUntilArchived(ctx, head.Sequence); err != nil {
+			} else if err := a.waitUntilArchived(ctx, head); err != nil {
 				return err
 			}
 			return a.putHead(ctx, head)

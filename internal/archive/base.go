@@ -61,7 +61,7 @@ func (a *Archiver) takeBase(ctx context.Context, base *manifest) error {
 	if base.ExpiryClockLag == nil {
 		base.End.Time, base.ExpiryClockLag = a.cluster.Now(), new(a.cluster.GetExpiryClockLag())
 	}
-	if err := a.waitUntilArchived(ctx, base.End.Sequence); err != nil {
+	if err := a.waitUntilArchived(ctx, base.End); err != nil {
 		return err
 	}
 	if err := a.putJSON(ctx, base.name, base); err != nil {

@@ -1,11 +1,13 @@
 package archive
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -62,4 +64,29 @@ func TestSegmentsOfDiscardedHistoryAreNotJoined(t *testing.T) {
 		require.EqualValues(t, 100, a.findOldestRetained(c).End.Version)
 		require.EqualValues(t, 100, c.findNewest(c.bases, c.head).End.Version)
 	}
+}
+
+// recoveredCluster serves pages of a new history, whose sequence the log of the discarded one has passed.
+type recoveredCluster struct{ Cluster }
+
+func (recoveredCluster) ReadPages(_ context.Context, _ *pb.PageRequest, emit func(*pb.Dump) error) error {
+	return emit(&pb.Dump{Sequence: 1, Version: 1 << 50, Last: true})
+}
+
+func TestBaseWithPagesOfNewHistoryIsNeitherPublishedNorRestored(t *testing.T) {
+	t.Parallel()
+	a := newSteppedArchiver(t)
+	a.addBase()
+	a.cluster = recoveredCluster{a.cluster}
+	base := newManifest(*a.archived.Load(), a.cluster.Now())
+	require.NoError(t, a.writeParts(t.Context(), base))
+	ctx, cancel := context.WithTimeout(t.Context(), 4*pollInterval)
+	defer cancel()
+	assert.ErrorIs(t, a.takeBase(ctx, base), context.DeadlineExceeded)
+
+	// An earlier release has published it.
+	require.NoError(t, a.putJSON(t.Context(), base.name, base))
+	_, err := PlanRestore(t.Context(), a.objects, RestorePoint{}, io.Discard)
+	require.ErrorContains(t, err, "--until-version 1")
+	a.requireRestorable(1)
 }

@@ -163,7 +163,7 @@ func TestProgressOfArchiverCoversUnwrittenParts(t *testing.T) {
 	source.put("other", "visible")
 	head, err := archiver.fetchHead(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, archiver.waitUntilArchived(t.Context(), head.Sequence))
+	require.NoError(t, archiver.waitUntilArchived(t.Context(), head))
 	archiver.reportProgress()
 	require.Less(t, cluster.sequence.Load(), head.Sequence)
 	close(objects.release)

@@ -193,7 +193,7 @@ func TestArchiverWritesNoRowsThatItHeldDuringErasure(t *testing.T) {
 			require.Equal(t, archiver.archiveID.Load(), eraser.GetArchiveID())
 			require.NoError(t, eraser.ExtendLog(t.Context(), source.client, head.Sequence))
 			if directory == baseDirectory {
-				require.NoError(t, archiver.waitUntilArchived(t.Context(), head.Sequence))
+				require.NoError(t, archiver.waitUntilArchived(t.Context(), head))
 			}
 			require.NoError(t, eraser.FenceArchivers(t.Context(), version))
 			_, err = eraser.EraseRows(t.Context(), secretRanges, version, io.Discard)
