@@ -9,6 +9,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // The log passes through a pipeline: it is received, cut into segments, compressed by one goroutine
@@ -17,6 +18,8 @@ const (
 	maxQueuedBatches = 256
 	// maxQueuedSegments are compressed or waiting while one is written. Further batches wait in the stores.
 	maxQueuedSegments = 4
+	// lastWriteTimeout limits the write of a segment by an archiver that is stopped.
+	lastWriteTimeout = time.Minute
 )
 
 var errLastBatch = errors.New("last batch is received")
@@ -111,10 +114,13 @@ func (a *Archiver) cutSegments(
 // writeSegment reports errFenced as a truncation, because the erasure has archived the log through its delete, and
 // has removed it from the stores.
 func (a *Archiver) writeSegment(ctx context.Context, s segment, data []byte) error {
+	// An archiver that is stopped still makes one attempt to write what it has received.
+	writeContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { wakeup.Sleep(writeContext, lastWriteTimeout); cancel() })()
 	var truncation error
 	err := retry(ctx, "write a segment", func() error {
-		// An archiver that is stopped still makes one attempt to write what it has received.
-		err := a.putRows(context.WithoutCancel(ctx), s.getName(), data, s.start.Version)
+		err := a.putRows(writeContext, s.getName(), data, s.start.Version)
 		if errors.Is(err, errFenced) {
 			truncation, err = txn.ErrHistoryTruncated.Withf("%w", err), nil
 		}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,7 +35,11 @@ const (
 	chunkInterval = 4 * time.Millisecond
 )
 
-type directory struct{ root string }
+type directory struct {
+	root string
+	// callCount is the number of calls of runFileCall that are running, abandoned ones included.
+	callCount atomic.Int32
+}
 
 func (d *directory) getPath(name string) string {
 	return filepath.Join(d.root, filepath.FromSlash(name))
@@ -47,13 +52,15 @@ func (d *directory) Put(ctx context.Context, name string, data []byte) error {
 func (d *directory) putFile(
 	ctx context.Context, name string, data []byte, checkAttempt func() error, renameFile func(from, to string) error,
 ) error {
-	path := d.getPath(name)
-	if err := d.createDirectory(filepath.Dir(filepath.FromSlash(name))); err != nil {
-		return err
-	}
-	return writeFile(ctx, path, data, checkAttempt, func(temporaryPath string) error {
-		d.inheritOwner(temporaryPath)
-		return renameFile(temporaryPath, path)
+	return d.runCall(ctx, func() error {
+		path := d.getPath(name)
+		if err := d.createDirectory(filepath.Dir(filepath.FromSlash(name))); err != nil {
+			return err
+		}
+		return writeFile(ctx, path, data, checkAttempt, func(temporaryPath string) error {
+			d.inheritOwner(temporaryPath)
+			return renameFile(temporaryPath, path)
+		})
 	})
 }
 
@@ -85,25 +92,27 @@ func (d *directory) inheritOwner(path string) {
 }
 
 func (d *directory) Replace(ctx context.Context, name string, previous, data []byte) error {
-	path := d.getPath(name)
-	locked, err := sharedfile.OpenLocked(ctx, path, lockTimeout)
-	if err != nil {
-		return err
-	}
-	defer locked.Close()
-	info, err := locked.Stat()
-	if err != nil {
-		return err
-	} else if current, err := io.ReadAll(locked); err != nil {
-		return err
-	} else if !bytes.Equal(current, previous) {
-		return ErrChanged
-	}
-	return writeFile(ctx, path, data, skipCheck, func(temporaryPath string) error {
-		if err := sharedfile.CopyOwner(temporaryPath, info); err != nil {
+	return d.runCall(ctx, func() error {
+		path := d.getPath(name)
+		locked, err := sharedfile.OpenLocked(ctx, path, lockTimeout)
+		if err != nil {
 			return err
 		}
-		return sharedfile.RenameAndClose(locked, temporaryPath, path)
+		defer locked.Close()
+		info, err := locked.Stat()
+		if err != nil {
+			return err
+		} else if current, err := io.ReadAll(locked); err != nil {
+			return err
+		} else if !bytes.Equal(current, previous) {
+			return ErrChanged
+		}
+		return writeFile(ctx, path, data, skipCheck, func(temporaryPath string) error {
+			if err := sharedfile.CopyOwner(temporaryPath, info); err != nil {
+				return err
+			}
+			return sharedfile.RenameAndClose(locked, temporaryPath, path)
+		})
 	})
 }
 
@@ -155,13 +164,17 @@ func writePaced(ctx context.Context, path string, data []byte, checkAttempt func
 	return file.Sync()
 }
 
-func (d *directory) Get(_ context.Context, name string) ([]byte, error) {
-	return os.ReadFile(d.getPath(name))
+func (d *directory) Get(ctx context.Context, name string) ([]byte, error) {
+	return runFileCall(ctx, d, func() ([]byte, error) {
+		return os.ReadFile(d.getPath(name))
+	})
 }
 
-func (d *directory) CheckExists(_ context.Context, name string) error {
-	_, err := os.Stat(d.getPath(name))
-	return err
+func (d *directory) CheckExists(ctx context.Context, name string) error {
+	return d.runCall(ctx, func() error {
+		_, err := os.Stat(d.getPath(name))
+		return err
+	})
 }
 
 // visitFiles passes visit each file in directory and below it, and whether it is temporary.
@@ -188,47 +201,53 @@ func (d *directory) removeIfIdle(name string, minAge time.Duration) error {
 	return err
 }
 
-func (d *directory) List(_ context.Context, directory, startAfter string) (names []string, err error) {
-	err = d.visitFiles(directory, func(name string, isTemporary bool) error {
-		if isTemporary {
-			_ = d.removeIfIdle(name, maxTemporaryAge)
-		} else if name > startAfter {
-			names = append(names, name)
-		}
-		return nil
+func (d *directory) List(ctx context.Context, directory, startAfter string) ([]string, error) {
+	return runFileCall(ctx, d, func() (names []string, err error) {
+		err = d.visitFiles(directory, func(name string, isTemporary bool) error {
+			if isTemporary {
+				_ = d.removeIfIdle(name, maxTemporaryAge)
+			} else if name > startAfter {
+				names = append(names, name)
+			}
+			return nil
+		})
+		return names, err
 	})
-	return names, err
 }
 
 func (d *directory) DeleteRemnants(ctx context.Context, directory string, _ func(string, []byte) bool) error {
-	return d.visitFiles(directory, func(name string, isTemporary bool) error {
-		if !isTemporary {
-			return nil
-		}
-		// The writer of a recent file may have crashed too, and a modification time may be in the future.
-		for start := time.Now(); ctx.Err() == nil; wakeup.Sleep(ctx, timing.SlowPollInterval) {
-			info, err := os.Stat(d.getPath(name))
-			if err == nil && max(time.Since(info.ModTime()), time.Since(start)) > minRemnantAge {
-				err = cmp.Or(os.Remove(d.getPath(name)), dirsync.Sync(vfs.Default, filepath.Dir(d.getPath(name))))
-			}
-			if errors.Is(err, fs.ErrNotExist) {
+	return d.runCall(ctx, func() error {
+		return d.visitFiles(directory, func(name string, isTemporary bool) error {
+			if !isTemporary {
 				return nil
-			} else if err != nil {
-				return err
 			}
-		}
-		return ctx.Err()
+			// The writer of a recent file may have crashed too, and a modification time may be in the future.
+			for start := time.Now(); ctx.Err() == nil; wakeup.Sleep(ctx, timing.SlowPollInterval) {
+				info, err := os.Stat(d.getPath(name))
+				if err == nil && max(time.Since(info.ModTime()), time.Since(start)) > minRemnantAge {
+					err = cmp.Or(os.Remove(d.getPath(name)), dirsync.Sync(vfs.Default, filepath.Dir(d.getPath(name))))
+				}
+				if errors.Is(err, fs.ErrNotExist) {
+					return nil
+				} else if err != nil {
+					return err
+				}
+			}
+			return ctx.Err()
+		})
 	})
 }
 
-func (d *directory) Delete(_ context.Context, name string) error {
-	path := d.getPath(name)
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if strings.Count(name, "/") > 1 {
-		// This fails unless the subdirectory has become empty.
-		_ = os.Remove(filepath.Dir(path))
-	}
-	return nil
+func (d *directory) Delete(ctx context.Context, name string) error {
+	return d.runCall(ctx, func() error {
+		path := d.getPath(name)
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if strings.Count(name, "/") > 1 {
+			// This fails unless the subdirectory has become empty.
+			_ = os.Remove(filepath.Dir(path))
+		}
+		return nil
+	})
 }
