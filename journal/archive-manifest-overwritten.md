@@ -6,10 +6,12 @@ data-20. Found by an independent model-run test of backups.
 
 **Cause.** The second archiver took the first one's running base for an interrupted one, and later overwrote `manifest` with a later end.
 
-**Fix.** Only the archiver that creates a directory writes `manifest`. One that resumes it writes `manifest-RANDOM`, and a base may have several. A repeated write keeps its end time.
+**Fix.** Each archiver that completes a base writes `manifest-RANDOM`, so a base may have several, and none is replaced. It then copies that to `manifest`, the only name that earlier releases read, if there is none. A repeated write keeps its end time.
 
-**Rejected.** A check that `manifest` is absent leaves a race, and not every S3 server has conditional writes.
+**Earlier attempts.** At first only an archiver that resumed a base used a random name, and earlier releases took that base for an unfinished one. The copy fixed that, but without conditional writes or hard links it could replace the first archiver's only manifest.
 
-**Test.** `TestResumedBaseKeepsEarlierManifest`.
+**Rejected.** A check that `manifest` is absent is not enough, because it leaves that race.
 
-**Cost.** A new object name. Earlier releases take a resumed base for an unfinished one: their archiver completes it, and their restore uses an older base.
+**Tests.** `TestResumedBaseKeepsEarlierManifest`, `TestResumedBaseHasManifestForEarlierReleases` and `TestReplacedManifestLosesNoVersion`.
+
+**Cost.** Each manifest is stored twice, and each listing reads both.

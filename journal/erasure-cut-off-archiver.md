@@ -10,8 +10,8 @@
 
 **Options rejected, by reasoning.** An archiver that drops its memory after a time without stores would lose the last commits of a cluster that has died. Deleting a stale object after its write could remove a segment that the erasure has relied on.
 
-**What remains.** A single attempt that begins before the erasure ends and takes effect after it, because the process is paused or the bucket is late. Closing that needs a write that is conditional on another object, which S3 lacks. `TestKnownIssueWriteOfUnawaitedArchiverOutlastsErasure` shows it.
+**A write that has passed that check** could still land after the erasure. On real processes, an archiver that was paused in its read of `erased` added the value after `erase` had exited with 0. In a directory, the archiver now opens its temporary file before the check. The erasure writes `erased`, awaits or removes all temporary files, and only then lists the objects. So such a write either is listed or fails at its rename. [A bucket](erasure-delayed-put.md) needs another mechanism.
 
-**Test.** `TestArchiverWritesNoRowsThatItHeldDuringErasure` fails without the fix.
+**Tests.** `TestArchiverWritesNoRowsThatItHeldDuringErasure` and `TestErasureCancelsFileWriteThatHasPassedTheFence`. The case with the paused archiver passes on real processes.
 
 **Cost.** One small read for each segment and part; not measured. If the stores had already dropped the batches, the archive's gap begins up to a few segments earlier.

@@ -8,8 +8,10 @@ Part of suspect-8. Found by a model-run review of the code.
 
 **Fix.** A chunk declares a read of one of its keys at a fresh version. The resumed import writes that key before any later line that shares a key with the chunk, so the delayed request conflicts. After a conflict the import tries another key.
 
-**Limit.** After four conflicts a chunk is written blindly, so that other writers cannot starve the import. Only that attempt can still commit late. `TestKnownIssueDelayedChunkCommitsAfterRepeatedConflicts` shows it.
+**A first fix was incomplete.** After four conflicts it wrote the chunk blindly, and that attempt could still commit late. Now only the last chunk of the input does so, because no later line can follow it. Any other keeps a random key for six attempts at a time, so that the sequencer reserves it. After two minutes of conflicts the import fails, and can be resumed.
 
-**Test.** `TestDelayedChunkDoesNotOverwriteResumedImport` and `TestImportOverwritesKeyThatKeepsChanging`.
+**Rejected.** A fence key that every import deletes would appear in watches, and may be outside a token's prefixes.
 
-**Cost.** One read without keys for each chunk of 512 KiB, and a repetition after a conflict. Not measured.
+**Tests.** `TestDelayedChunkDoesNotOverwriteResumedImport` and `TestDelayedChunkDoesNotCommitAfterRepeatedConflicts` fail without the fix. `TestImportOverwritesKeyThatKeepsChanging` shows progress.
+
+**Cost.** One read without keys for each chunk of 512 KiB, and repetitions after conflicts. An import of 200,000 lines over 20 keys, all of which other clients wrote 700 times a second, took 14.8 s, against 5.0 s with the blind attempt (one run each on three shared cores).

@@ -8,8 +8,10 @@ suspect-6. Found by a model-run review of the code.
 
 **Fix.** `ChooseRestoredVersion` grows with the clock in both cases.
 
-**Limit.** A clock that is behind but after the backup gives the restore exactly the input of a right one at that earlier time, so no rule can tell them apart. Likewise a restore under a right clock cannot know that an earlier one started ahead of it. Versions above all earlier ones therefore still need right clocks.
+**A clock that is behind, but after the backup.** On real processes, a second restore into a cluster that was an hour behind started 14.4 billion versions below the first. `restore` now compares the new cluster's time with its own wall clock, and refuses a difference above 30 s before it writes. A cluster that is ahead is refused too, because the next restore would start below it.
 
-**Test.** `TestRepeatedRestoreUnderEarlierClockReusesNoVersion`.
+**No fix is possible if both clocks are wrong alike,** or by less than 30 s. The restore then has exactly the input that a right clock would have given it at that earlier time, and must choose the same version, although another restore may have happened since. Rejected by reasoning: the later of the two clocks lets a wrong laptop break a cluster with right clocks, and a margin above every restored source puts that cluster above the next restore of an older backup.
 
-**Cost.** Each further generation of such a cluster starts another 2⁴⁰ versions ahead.
+**Tests.** `TestRepeatedRestoreUnderEarlierClockReusesNoVersion` and `TestRestoreRefusesClusterWithWrongClock`.
+
+**Cost.** Each further generation of such a cluster starts another 2⁴⁰ versions ahead. A restore cannot run on a machine whose own clock is wrong.

@@ -6,8 +6,8 @@ Found by an independent model-run test of the fixes of the archive and of erasur
 
 **Cause.** That retention does not raise `start/`.
 
-**Fix.** The head says whether its writer maintains the start. With archivers of both releases at once, the false report can still occur.
+**Fix.** The head says whether its writer maintains the start. Since archivers of both releases overwrite each other's heads, an archiver also reads each head that it replaces. After one of an earlier release, it marks the start as stale in its own heads, until a listing a minute after the last such head has raised the start.
 
-**Tests.** The case passes on real processes, also without its trigger. `TestKnownIssueRetentionOfConcurrentEarlierArchiverIsReportedAsLoss` shows the rest.
+**Tests.** `TestRetentionAfterRollbackIsNoLoss` and `TestRetentionOfConcurrentEarlierArchiverIsNoLoss`. Beside a real archiver of 90a87b3, 4 of 100 verifications failed without that read, and none with it.
 
-**Cost.** One field in the head.
+**Cost.** Two fields in the head, and one read a second. While the start is stale, the loss of the oldest base is not noticed.

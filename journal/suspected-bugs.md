@@ -4,7 +4,6 @@ Models noted these while reading the code or in single runs. None has been repro
 
 ## Wrong answers
 
-- suspect-6: a restore under a clock that is behind, but after the backup, can reuse versions.
 - A copy that an earlier release left stale is a valid source of imports until it is replaced.
 
 ## Limits of clients
@@ -18,7 +17,6 @@ Models noted these while reading the code or in single runs. None has been repro
 - suspect-22: a malformed batch from a faulty sequencer stops every copy.
 - suspect-23: a read error during a repair's excise, or EIO at a start, ends the store.
 - suspect-24: the disk reserve can be overshot, also by the sweep of a large expiry index.
-- suspect-26: an archive in a directory has no timeouts.
 - suspect-27: five replicas that lose a zone of two may need an operator after a restart.
 - suspect-28: an automatic merge can end a long snapshot.
 - suspect-31: in an upgrade, a node of b5e2587 loses requests to resend.

@@ -10,7 +10,7 @@ import (
 
 // errUnknownLag refuses a restore by time whose last batch is dated by the expiry clock.
 var errUnknownLag = fmt.Errorf("%w: the second release archived this period, so its commit times may be too early; "+
-	"choose a version with 'seqkv history'", ErrDamaged)
+	"the version below is that of the restore point only if the expiry clock did not lag", ErrDamaged)
 
 // checkLaggingTimes returns an error if one of outcomes, which a restore to p would include, was committed after
 // p.Time. That is possible only in a base or a batch without expiryClockLag, which is dated by the expiry clock. Its
