@@ -6,8 +6,8 @@ A reply that took 2.7 s to arrive succeeded with one endpoint and failed with tw
 lasted 0.5, 1, 2 and 1.5 s, and a node that was sending counted as silent.
 
 A part of a reply now counts as an answer. The call still ends after 5 s. A first version for Go used
-`HasLargeInputSince`, which ignores frames of up to 1 MiB, so the test now uses a smaller reply. A large request that is
-slow to send is not covered.
+`HasLargeInputSince`, which ignores frames of up to 1 MiB, so the test now uses a smaller reply. For requests, see
+[slow-upload.md](slow-upload.md).
 
-Test: `TestLargeReadOverSlowLinkWithTwoEndpoints`. Cost: a node that sends a reply very slowly can hold a call for
-3.5 s; see [slow-endpoint-failover.md](slow-endpoint-failover.md).
+Test: `TestLargeReadOverSlowLinkWithTwoEndpoints`. This fix caused
+[slow-endpoint-failover.md](slow-endpoint-failover.md).

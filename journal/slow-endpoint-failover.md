@@ -6,16 +6,22 @@
 With 1 Mbit/s from the first node, reads of 1 MiB and the small reads behind them failed after 5 s in Go, C++ and C#,
 although the second node was healthy. Partial input extended the first attempt until the deadline of the call.
 
-Partial input now extends an attempt to at most 3.5 s, which leaves 1.5 s for the next endpoint. Watches have no such
-limit. Two alternatives were not tried. A concurrent resend takes bandwidth from the first reply if the links are shared.
-An estimate from the rate needs the size of the reply, which RESP does not announce.
+**First attempt.** Partial input extended an attempt to at most 3.5 s. One slow link then delayed a call by 3.6 s,
+against 0.6 s in 90a87b3, and a reply that needed more than 3.5 s on every link failed. An independent model-run test
+found that the limit also applied with one endpoint, so that C++ and C# never got a snapshot's page that needed 6 s.
 
-What remains:
+**Fix.** Partial input extends an attempt to the deadline of its call. Once nothing else extends it, the client sends a
+hedge: the same request, to another endpoint, on a connection that carries only hedges. The first success ends the call.
+The links may share their bandwidth, so the client closes a hedge that is not twice as fast as the attempt, after about
+0.5 s. At most two hedges in 3 s end that way. A hedged commit may have run, whatever its attempt answers.
 
-- With one slow link, no call fails, but the longest takes 3.6 s, against 0.6 s in 90a87b3. The delay repeats, because
-  the empty probe succeeds and the client returns to the first node.
-- With several endpoints, a reply that needs between 3.5 and 5 s on every link fails, as in 90a87b3
-  (`TestKnownIssueLargeReadFailsIfEveryLinkIsSlow`).
-- From reading the code: two slow links can use up a call before it reaches a healthy third endpoint.
+An estimate from the rate was rejected, because RESP does not announce the size of a reply. Python is unchanged: it
+waits for the whole reply, and each of its calls has its own connection.
 
-Test: `TestLargeReadLeavesEndpointWithSlowLink`. Cost: one more clock read per attempt in C++ and C#; not measured.
+**Tests.** `TestLargeReadLeavesEndpointWithSlowLink`, `TestLargeReadDoesNotWaitForOneSlowLink`,
+`TestLargeReadSucceedsIfEveryLinkIsSlow`, `TestSnapshotReadsLargeReplyOverSlowLink` and
+`TestRefusalOfHedgedCommitIsNotFinal`.
+
+**Cost.** On a shared link, each hedge delays the reply by about 0.25 s. With two endpoints, a reply of 3.8 s took
+4.3 s. By that arithmetic a reply must need less than 4.5 s there, or 4 s with more endpoints. A client with several
+endpoints allocates once more per attempt; not measured.

@@ -20,7 +20,6 @@ import (
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/frontend/client"
 	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
-	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/seqkvtest"
@@ -148,22 +147,6 @@ func TestLargeReadLeavesEndpointWithSlowLink(t *testing.T) {
 		endpoints := []string{startSlowLink(openListener(t), address, 7*time.Second), address}
 		waitForLargeRead(t, tested, endpoints, get)
 	})
-}
-
-// The reply takes longer than partial input extends an attempt, but less than the timeout of a call.
-func TestKnownIssueLargeReadFailsIfEveryLinkIsSlow(t *testing.T) {
-	t.Parallel()
-	database, get := newLargeRead()
-	tested := library{name: "go"}
-	address := startSlowLink(openListener(t), serve(t, tested, security.Policy{}, database), 4*time.Second)
-	remote, err := client.Dial(t.Context(), client.Config{Endpoints: []string{address, address}})
-	require.NoError(t, err)
-	defer remote.Close()
-	_, err = remote.Read(t.Context(), txn.ReadRequest{Keys: get.encodeKeys()})
-	if err != nil {
-		require.ErrorIs(t, err, txn.ErrDeadlineExceeded)
-	}
-	knownissue.ExpectFailure(t, "large-read-over-slow-links", err)
 }
 
 // A node that is cut off from the stores answers no commit, but still issues transaction IDs.

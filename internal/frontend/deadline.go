@@ -12,12 +12,17 @@ import (
 // Activity is a client's record of when one node last answered a call without an error. The zero value is
 // ready, and is safe for concurrent use.
 type Activity struct {
-	lastAnswerTime, lastPartialInputTime atomic.Int64
+	lastAnswerTime, lastPartialInputTime, partialInputBytes atomic.Int64
 }
 
-// maxTransferTimeout limits an attempt that only partial input extends, so that a call over a slow link has time
-// left for another endpoint.
-const maxTransferTimeout = 3500 * time.Millisecond
+// hedgePollInterval limits how long an attempt outlasts the response to its hedge.
+const hedgePollInterval = 20 * time.Millisecond
+
+// Hedger repeats a request at other nodes while only partial input extends its attempt.
+type Hedger interface {
+	// PollHedge starts the hedges at its first call. The attempt ends once they have a response.
+	PollHedge() (hasResponse bool)
+}
 
 // processStartTime is the origin of the times of Activity and Deadline.
 var processStartTime = time.Now()
@@ -25,16 +30,22 @@ var processStartTime = time.Now()
 // RecordAnswer extends the deadlines of the other calls.
 func (a *Activity) RecordAnswer() { a.lastAnswerTime.Store(int64(time.Since(processStartTime))) }
 
-// RecordPartialInput records a part of a response. It extends deadlines like an answer, up to maxTransferTimeout.
-func (a *Activity) RecordPartialInput() {
+// RecordPartialInput records a part of a response. It extends deadlines like an answer.
+func (a *Activity) RecordPartialInput(byteCount int) {
+	a.partialInputBytes.Add(int64(byteCount))
 	a.lastPartialInputTime.Store(int64(time.Since(processStartTime)))
 }
+
+// GetPartialInputBytes returns the sum of all arguments of RecordPartialInput.
+func (a *Activity) GetPartialInputBytes() int64 { return a.partialInputBytes.Load() }
 
 // Deadline ends one attempt of a call once its node has been silent for too long. A node that answers other calls
 // is only slow, and a resend would add to the load that makes it so. See journal/network-api.md.
 type Deadline struct {
 	activity                           *Activity
 	startTime, endTime, silenceTimeout time.Duration
+	// Hedger can be nil.
+	Hedger Hedger
 }
 
 // NewDeadline returns a deadline that passes after silenceTimeout without an answer, or after maxTimeout.
@@ -52,11 +63,19 @@ func (d Deadline) GetRemaining() time.Duration {
 	if answerTime := d.activity.lastAnswerTime.Load(); answerTime != 0 {
 		silenceStart = max(silenceStart, time.Duration(answerTime))
 	}
-	expiry := silenceStart + d.silenceTimeout
-	if inputTime := d.activity.lastPartialInputTime.Load(); inputTime != 0 {
-		expiry = max(expiry, min(time.Duration(inputTime)+d.silenceTimeout, d.startTime+maxTransferTimeout))
+	now, expiry := time.Since(processStartTime), silenceStart+d.silenceTimeout
+	inputTime := time.Duration(d.activity.lastPartialInputTime.Load())
+	inputExpiry := min(inputTime+d.silenceTimeout, d.endTime)
+	switch {
+	case now < expiry || inputTime == 0 || now >= inputExpiry:
+		return min(expiry, d.endTime) - now
+	case d.Hedger == nil:
+		return inputExpiry - now
+	case d.Hedger.PollHedge():
+		return 0
+	default:
+		return min(inputExpiry-now, hedgePollInterval)
 	}
-	return min(expiry, d.endTime) - time.Since(processStartTime)
 }
 
 // NewError returns the error of a call whose deadline has passed.

@@ -45,4 +45,4 @@ func (c *Conn) WaitUntilSent(ctx context.Context) error { return c.socket.waitFo
 
 // SetPartialReadHandler makes Receive call handler whenever bytes of a frame have arrived and more are awaited.
 // Call it before Receive. ReceiveWithin replaces handler.
-func (c *Conn) SetPartialReadHandler(handler func()) { c.reader.onPartialRead = handler }
+func (c *Conn) SetPartialReadHandler(handler func(byteCount int)) { c.reader.onPartialRead = handler }

@@ -97,8 +97,8 @@ func (c *Conn) Receive() (Frame, error) {
 
 // ReceiveWithin is Receive, but fails once no byte has arrived for timeout. A large frame may take longer.
 func (c *Conn) ReceiveWithin(timeout time.Duration) (Frame, error) {
-	c.reader.onPartialRead = func() { c.SetReadDeadline(time.Now().Add(timeout)) }
-	c.reader.onPartialRead()
+	c.reader.onPartialRead = func(int) { c.SetReadDeadline(time.Now().Add(timeout)) }
+	c.reader.onPartialRead(0)
 	return c.Receive()
 }
 

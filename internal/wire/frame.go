@@ -118,7 +118,7 @@ type frameReader struct {
 	// isLargePartial says that the frame of largeProgress is incomplete.
 	isLargePartial atomic.Bool
 	// onPartialRead, if not nil, is called when bytes of a frame have arrived and more are awaited.
-	onPartialRead func()
+	onPartialRead func(byteCount int)
 }
 
 func (r *frameReader) recordLargeProgress(isPartial bool) {
@@ -205,7 +205,7 @@ func (r *frameReader) readFrame(maxBytes int) (Frame, error) {
 			return r.frame, err
 		}
 		if r.onPartialRead != nil && len(*payload) < r.length {
-			r.onPartialRead()
+			r.onPartialRead(count)
 		}
 	}
 	frame := r.frame

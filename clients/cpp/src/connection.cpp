@@ -23,8 +23,6 @@ using Addresses = tcp::resolver::results_type;
 
 // A timeout closes a connection that has been silent for this long. A slow node keeps its other calls.
 constexpr std::chrono::seconds kSilenceTimeout{3};
-// Limits an attempt that only partial input extends, so that a call over a slow link has time left for another node.
-constexpr std::chrono::milliseconds kMaxTransferTimeout{3500};
 // The time after which the next address of a host is also tried.
 constexpr std::chrono::milliseconds kNextAddressDelay{250};
 // The longest pause of the client's thread in place of a timer that cannot be created.
@@ -133,12 +131,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   bool IsClosed() const { return is_closed_; }
+  std::uint64_t GetPartialInputBytes() const { return partial_input_bytes_; }
 
-  void Send(const Command& command, Clock::duration timeout, Clock::time_point deadline, ResponseCallback on_response) {
+  void Send(const Command& command, Clock::duration timeout, Clock::time_point deadline, ResponseCallback on_response,
+            std::function<void()> on_slow_transfer) {
     std::int64_t tag = ++last_tag_;
     command.Encode(Command().Add("SEQKV.ASYNC", tag), pending_);
-    calls_.emplace(tag,
-                   Call{std::move(on_response), asio::steady_timer(context_), timeout, deadline, GetCallKind(command)});
+    calls_.emplace(tag, Call{std::move(on_response), asio::steady_timer(context_), timeout, deadline,
+                             GetCallKind(command), std::move(on_slow_transfer)});
     StartTimer(tag, Clock::now() + timeout);
     if (is_ready_ && !std::exchange(is_writing_, true)) {
       // The commands of the other ready handlers share this write.
@@ -165,7 +165,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     Clock::duration timeout;
     Clock::time_point deadline;
     CallKind kind;
-    Clock::time_point transfer_deadline = Clock::now() + kMaxTransferTimeout;
+    std::function<void()> on_slow_transfer;
   };
 
   static CallKind GetCallKind(const Command& command) {
@@ -173,12 +173,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return name == "SEQKV.NEWID" ? CallKind::kNewId : name == "SEQKV.WATCH" ? CallKind::kWatch : CallKind::kStore;
   }
 
-  Clock::time_point GetExpiry(const Call& call) const {
+  Clock::time_point GetAnswerExpiry(const Call& call) const {
     Clock::time_point answer_time = call.kind == CallKind::kStore ? last_store_answer_time_ : last_answer_time_;
-    Clock::time_point transfer_expiry = last_partial_input_time_ + call.timeout;
-    Clock::time_point limited_expiry = std::min(transfer_expiry, call.transfer_deadline);
-    Clock::time_point expiry = std::min(std::max(answer_time + call.timeout, limited_expiry), call.deadline);
-    return call.kind == CallKind::kWatch ? std::max(expiry, transfer_expiry) : expiry;
+    return std::min(answer_time + call.timeout, call.deadline);
+  }
+
+  Clock::time_point GetTransferExpiry(const Call& call) const {
+    Clock::time_point expiry = last_partial_input_time_ + call.timeout;
+    return call.kind == CallKind::kWatch ? expiry : std::min(expiry, call.deadline);
   }
 
   // Earlier attempts go on, and the first one that succeeds becomes socket_.
@@ -215,8 +217,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
     timer.expires_at(expiry);
     timer.async_wait([this, self = shared_from_this(), tag](asio::error_code error) {
       if (error || calls_.count(tag) == 0) return;
-      Clock::time_point next_expiry = GetExpiry(calls_.at(tag));
-      if (next_expiry > Clock::now()) return StartTimer(tag, next_expiry);
+      Call& call = calls_.at(tag);
+      if (GetAnswerExpiry(call) > Clock::now()) return StartTimer(tag, GetAnswerExpiry(call));
+      if (GetTransferExpiry(call) > Clock::now()) {
+        StartTimer(tag, GetTransferExpiry(call));
+        if (call.on_slow_transfer && call.kind != CallKind::kWatch) std::exchange(call.on_slow_transfer, {})();
+        return;
+      }
       if (Clock::now() - last_input_time_ >= kSilenceTimeout) return Close(NewError("UNAVAILABLE", "node is silent"));
       // A command that waits for the connection will still be sent.
       Finish(tag, {{}, NewError("DEADLINE_EXCEEDED", "no answer"), true});
@@ -261,7 +268,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
       last_input_time_ = Clock::now();
       parser_.Append({input_.data(), count});
       std::optional<Reply> reply = TakeReply();
-      if (!reply) last_partial_input_time_ = last_input_time_;
+      if (!reply) {
+        last_partial_input_time_ = last_input_time_;
+        partial_input_bytes_ += count;
+      }
       for (; reply; reply = TakeReply()) HandleReply(std::move(*reply));
       ReadInput();
     });
@@ -325,11 +335,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Clock::time_point last_store_answer_time_ = last_input_time_, last_partial_input_time_ = last_input_time_;
   std::unordered_map<std::int64_t, Call> calls_;
   std::int64_t last_tag_ = 0;
+  std::uint64_t partial_input_bytes_ = 0;
 };
 
 class AsioTransport final : public Transport {
  public:
-  explicit AsioTransport(const ClientOptions& options) : token_(options.token), connections_(options.endpoints.size()) {
+  explicit AsioTransport(const ClientOptions& options)
+      : token_(options.token), connections_(2 * options.endpoints.size()) {
     for (const std::string& address : options.endpoints) {
       bool is_loopback = endpoints_.emplace_back(address).is_loopback;
       if (!token_.empty() && options.tls_ca_file.empty() && !options.insecure && !is_loopback) {
@@ -374,13 +386,13 @@ class AsioTransport final : public Transport {
     });
   }
 
-  void Send(std::size_t endpoint_index, const Command& command, Clock::duration timeout, Clock::time_point deadline,
-            ResponseCallback on_response) override {
+  void Send(std::size_t connection_index, const Command& command, Clock::duration timeout, Clock::time_point deadline,
+            ResponseCallback on_response, std::function<void()> on_slow_transfer) override {
     if (is_stopped_) return on_response({{}, closed_error_, false});
-    std::shared_ptr<Connection>& connection = connections_[endpoint_index];
+    std::shared_ptr<Connection>& connection = connections_[connection_index];
     if (!connection || connection->IsClosed()) {
       try {
-        connection = std::make_shared<Connection>(context_, endpoints_[endpoint_index], token_);
+        connection = std::make_shared<Connection>(context_, endpoints_[connection_index % endpoints_.size()], token_);
         connection->Connect(tls_.get());
       } catch (const std::system_error& error) {
         // The first socket or timer makes Asio open its own file descriptors, and it throws if none is free.
@@ -388,7 +400,16 @@ class AsioTransport final : public Transport {
         return on_response({{}, Error{"UNAVAILABLE", error.what(), {}}, false});
       }
     }
-    connection->Send(command, timeout, deadline, std::move(on_response));
+    connection->Send(command, timeout, deadline, std::move(on_response), std::move(on_slow_transfer));
+  }
+
+  std::uint64_t GetPartialInputBytes(std::size_t connection_index) const override {
+    return connections_[connection_index] ? connections_[connection_index]->GetPartialInputBytes() : 0;
+  }
+
+  void CloseConnection(std::size_t connection_index) override {
+    if (connections_[connection_index])
+      connections_[connection_index]->Close({"CANCELED", "connection was closed", {}});
   }
 
   void Stop() override {

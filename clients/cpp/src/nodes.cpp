@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <stdexcept>
+#include <utility>
 
 #ifndef _WIN32
 #include <unistd.h>
 #endif
+
+#include "hedge.h"
 
 namespace seqkv::internal {
 namespace {
@@ -38,12 +41,16 @@ bool IsRetryable(std::string_view reason, bool outlasts_outage) {
 struct NodeSet::Request {
   Command command;
   bool outlasts_outage = false;
+  // It is empty once it has been called.
   ResponseCallback on_response;
   Clock::time_point deadline;
   Clock::duration attempt_timeout{};
   std::size_t node_index = 0, attempt_count = 0;
   bool may_have_run = false;
   std::optional<Error> last_error{};
+  Clock::time_point start_time = Clock::now();
+  // It is null unless the current attempt has hedges.
+  std::shared_ptr<Hedger> hedger{};
 };
 
 NodeSet::NodeSet(const ClientOptions& options)
@@ -119,6 +126,7 @@ void NodeSet::Start(Command command, bool outlasts_outage, Clock::duration first
   transport_->Post([this, request] {
     if (options_error_) return request->on_response({{}, options_error_, false});
     request->node_index = preferred_index_;
+    if (uploads_.IsSlow(request->command.GetByteCount())) request->attempt_timeout = kCallTimeout;
     if (preferred_index_ != 0 && Clock::now() >= next_probe_time_) ProbeFirstNode();
     SendAttempt(request);
   });
@@ -129,35 +137,61 @@ void NodeSet::ProbeFirstNode() {
   transport_->Send(0, Command().Add("SEQKV.READ", "0"), kFirstAttemptTimeout, Clock::now(),
                    [this](const Response& response) {
                      if (!response.error) preferred_index_ = 0;
-                   });
+                   },
+                   {});
 }
 
 void NodeSet::SendAttempt(const std::shared_ptr<Request>& request) {
-  transport_->Send(request->node_index, request->command, request->attempt_timeout, request->deadline,
-                   [this, request](Response response) { HandleResponse(request, std::move(response)); });
+  std::function<void()> on_slow_transfer;
+  if (node_count_ > 1) on_slow_transfer = [this, request] { StartHedges(request); };
+  transport_->Send(
+      request->node_index, request->command, request->attempt_timeout, request->deadline,
+      [this, request](Response response) { HandleResponse(request, std::move(response)); },
+      std::move(on_slow_transfer));
+}
+
+void NodeSet::StartHedges(const std::shared_ptr<Request>& request) {
+  auto on_success = [this, request](std::size_t index, Response response) {
+    ReplaceNode(request->node_index, index);
+    FinishRequest(*request, std::move(response));
+  };
+  // A refusal of the attempt says nothing about its hedges.
+  request->may_have_run = true;
+  request->hedger =
+      std::make_shared<Hedger>(*transport_, request->command, request->node_index, node_count_, on_success);
+  request->hedger->CheckHedge();
+}
+
+void NodeSet::ReplaceNode(std::size_t index, std::size_t next_index) {
+  if (index == 0) next_probe_time_ = Clock::now() + kProbeInterval;
+  if (preferred_index_ == index) preferred_index_ = next_index;
+}
+
+void NodeSet::FinishRequest(Request& request, Response response) {
+  uploads_.RecordCall(request.command.GetByteCount(), request.start_time);
+  std::exchange(request.on_response, {})(std::move(response));
 }
 
 void NodeSet::HandleResponse(const std::shared_ptr<Request>& request, Response response) {
+  if (request->hedger) std::exchange(request->hedger, {})->StopHedges();
+  if (!request->on_response) return;
   // A refusal speaks only for the request that it answers, not for an earlier one.
   response.may_have_run = request->may_have_run = request->may_have_run || response.may_have_run;
   if (!response.error || !IsRetryable(response.error->reason, request->outlasts_outage)) {
-    return request->on_response(std::move(response));
+    return FinishRequest(*request, std::move(response));
   }
   // The deadline shortens the last attempt, whose timeout says less than an earlier error.
   if (request->last_error && response.error->reason == "DEADLINE_EXCEEDED") response.error = request->last_error;
   request->last_error = response.error;
   std::size_t next_index = (request->node_index + 1) % node_count_;
-  if (request->node_index == 0) next_probe_time_ = Clock::now() + kProbeInterval;
   // An attempt that the deadline has shortened can time out on a healthy node.
-  if (preferred_index_ == request->node_index && request->attempt_timeout >= kFirstAttemptTimeout) {
-    preferred_index_ = next_index;
-  }
+  if (request->attempt_timeout >= kFirstAttemptTimeout) ReplaceNode(request->node_index, next_index);
   request->node_index = next_index;
   Clock::duration delay =
       ++request->attempt_count % node_count_ == 0 ? GetRandomDelay(kMaxRoundDelay) : Clock::duration();
   request->attempt_timeout =
       std::min({2 * request->attempt_timeout, kCallTimeout, request->deadline - Clock::now() - delay});
-  if (request->attempt_timeout <= Clock::duration()) return request->on_response(std::move(response));
+  if (request->attempt_timeout <= Clock::duration()) return FinishRequest(*request, std::move(response));
   transport_->PostAfter(delay, [this, request] { SendAttempt(request); });
 }
 

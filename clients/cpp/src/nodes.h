@@ -5,6 +5,7 @@
 #include <random>
 
 #include "connection.h"
+#include "upload.h"
 
 namespace seqkv::internal {
 
@@ -37,6 +38,10 @@ class NodeSet {
   void Start(Command command, bool outlasts_outage, Clock::duration first_timeout, Clock::duration timeout,
              ResponseCallback on_response);
   void ProbeFirstNode();
+  // Prefers next_index, unless another call has already left index.
+  void ReplaceNode(std::size_t index, std::size_t next_index);
+  void StartHedges(const std::shared_ptr<Request>& request);
+  void FinishRequest(Request& request, Response response);
   void SendAttempt(const std::shared_ptr<Request>& request);
   void HandleResponse(const std::shared_ptr<Request>& request, Response response);
 
@@ -49,6 +54,7 @@ class NodeSet {
   std::int64_t owner_process_id_;
   std::size_t node_count_, preferred_index_ = 0;
   Clock::time_point next_probe_time_;
+  UploadHistory uploads_;
   std::minstd_rand random_{std::random_device()()};
 };
 

@@ -15,6 +15,7 @@ class Command {
   }
 
   bool IsEmpty() const { return count_ == 0; }
+  std::size_t GetByteCount() const { return data_.size(); }
   // Returns the first argument.
   std::string_view GetName() const;
   // Appends the command, with its header and after the arguments of prefix, to output.

@@ -33,7 +33,7 @@ namespace Seqkv
                     stream = Tls.StartAsync(stream, address.DnsSafeHost, options.TlsAuthorities, isBlocking: true)
                         .GetAwaiter().GetResult();
                 }
-                reader = new ReplyReader(stream, () => { });
+                reader = new ReplyReader(stream, _ => { });
                 if (!string.IsNullOrEmpty(options.Token))
                 {
                     Call(new Command().Add("AUTH").Add("default").Add(options.Token));

@@ -32,9 +32,6 @@ namespace Seqkv
     {
         // A timeout closes a connection that has been silent for this long. A slow node keeps its other calls.
         private static readonly TimeSpan SilenceTimeout = TimeSpan.FromSeconds(3);
-        // Limits an attempt that only partial input extends, so that a call over a slow link has time left for
-        // another node.
-        private static readonly TimeSpan MaxTransferTimeout = TimeSpan.FromSeconds(3.5);
 
         private readonly Uri address;
         private readonly ClientOptions options;
@@ -52,7 +49,7 @@ namespace Seqkv
         private Stream? stream;
         private SeqkvException? closeError;
         private bool isWriting;
-        private long lastTag;
+        private long lastTag, partialInputBytes;
 
         public Connection(Uri address, ClientOptions options)
         {
@@ -61,16 +58,19 @@ namespace Seqkv
         }
 
         public bool IsClosed => Volatile.Read(ref closeError) != null;
+        public long PartialInputBytes => Interlocked.Read(ref partialInputBytes);
 
         public void Dispose() => Close(NewError("UNAVAILABLE", "connection was closed"));
 
         /// <summary>
         /// Fails once the node has answered no command for timeout, or once getRemaining is not positive then.
         /// Leaving a node that is only slow would add resends to the load. A part of a large reply counts as an
-        /// answer up to MaxTransferTimeout, and extends a poll of a watch regardless of getRemaining.
+        /// answer, and extends a poll of a watch regardless of getRemaining. If nothing else extends another command,
+        /// slowTransfer is completed.
         /// </summary>
         public async Task<Response> SendAsync(
-            Command command, TimeSpan timeout, Func<TimeSpan> getRemaining, CancellationToken cancellation)
+            Command command, TimeSpan timeout, Func<TimeSpan> getRemaining, CancellationToken cancellation,
+            TaskCompletionSource<Response>? slowTransfer = null)
         {
             var call = new TaskCompletionSource<Response>(command, TaskCreationOptions.RunContinuationsAsynchronously);
             long tag;
@@ -81,9 +81,8 @@ namespace Seqkv
                 command.Encode(new Command().Add("SEQKV.ASYNC").Add(tag), pending);
                 StartWriting();
             }
-            var attemptAge = Stopwatch.StartNew();
             using var timer =
-                new Timer(self => ExpireIfSilent(tag, (Timer)self, timeout, attemptAge.Elapsed, getRemaining()));
+                new Timer(self => ExpireIfSilent(tag, (Timer)self, timeout, getRemaining(), slowTransfer));
             timer.Change(timeout, Timeout.InfiniteTimeSpan);
             using var registration = cancellation.Register(() =>
             {
@@ -102,16 +101,21 @@ namespace Seqkv
         private static string? GetCommandName(TaskCompletionSource<Response> call) =>
             ((Command)call.Task.AsyncState).Name;
 
-        private void ExpireIfSilent(long tag, Timer timer, TimeSpan timeout, TimeSpan attemptAge, TimeSpan remaining)
+        private void ExpireIfSilent(
+            long tag, Timer timer, TimeSpan timeout, TimeSpan remaining, TaskCompletionSource<Response>? slowTransfer)
         {
             lock (calls)
             {
                 if (!calls.TryGetValue(tag, out TaskCompletionSource<Response> call)) return;
                 long answerTicks = (timeout - (NeedsStore(call) ? storeAnswerAge : answerAge).Elapsed).Ticks;
                 long transferTicks = (timeout - partialInputAge.Elapsed).Ticks;
-                long limitedTicks = Math.Min(transferTicks, (MaxTransferTimeout - attemptAge).Ticks);
-                long delayTicks = Math.Min(Math.Max(answerTicks, limitedTicks), remaining.Ticks);
+                long delayTicks = Math.Min(answerTicks, remaining.Ticks);
                 if (GetCommandName(call) == "SEQKV.WATCH") delayTicks = Math.Max(delayTicks, transferTicks);
+                else if (delayTicks <= 0)
+                {
+                    delayTicks = Math.Min(transferTicks, remaining.Ticks);
+                    if (delayTicks > 0 && PartialInputBytes > 0) slowTransfer?.TrySetResult(default);
+                }
                 // The timer is not disposed while its call is pending.
                 if (delayTicks > 0) timer.Change(TimeSpan.FromTicks(delayTicks), Timeout.InfiniteTimeSpan);
                 else if (silence.Elapsed >= SilenceTimeout) Close(NewError("UNAVAILABLE", "node is silent"));
@@ -120,8 +124,9 @@ namespace Seqkv
             }
         }
 
-        private void RecordPartialInput()
+        private void RecordPartialInput(int byteCount)
         {
+            Interlocked.Add(ref partialInputBytes, byteCount);
             lock (calls)
             {
                 silence.Restart();

@@ -30,6 +30,7 @@ namespace Seqkv
         private readonly Random random = new Random();
         // The time since the first node failed or was probed.
         private readonly Stopwatch probeAge = new Stopwatch();
+        private readonly UploadHistory uploads = new UploadHistory();
         private bool isDisposed;
         private int preferredIndex;
         // 1 while LeaveNodeIfFailedAsync runs.
@@ -40,11 +41,12 @@ namespace Seqkv
             this.options = options;
             addresses = options.Endpoints.Select(ParseEndpoint).ToArray();
             if (addresses.Length == 0) throw new ArgumentException("Endpoints is empty, expected host:port");
-            connections = new Connection?[addresses.Length];
+            connections = new Connection?[2 * addresses.Length];
             VersionReader = new VersionReader(this, addresses, options);
         }
 
         public bool IsDisposed => Volatile.Read(ref isDisposed);
+        public int EndpointCount => addresses.Length;
         public VersionReader VersionReader { get; }
 
         private Uri ParseEndpoint(string endpoint)
@@ -73,14 +75,18 @@ namespace Seqkv
             lock (connections) return TimeSpan.FromSeconds(random.NextDouble() * limitSeconds);
         }
 
-        private Connection? GetConnection(int index)
+        /// <summary>
+        /// index is that of the endpoint. Adding EndpointCount selects a connection that carries only hedges, so that
+        /// closing it stops their replies and fails no attempt.
+        /// </summary>
+        public Connection? GetConnection(int index)
         {
             lock (connections)
             {
                 if (isDisposed) return null;
                 if (connections[index]?.IsClosed != false)
                 {
-                    connections[index] = new Connection(addresses[index], options);
+                    connections[index] = new Connection(addresses[index % addresses.Length], options);
                 }
                 return connections[index];
             }
@@ -134,13 +140,15 @@ namespace Seqkv
         }
 
         /// <summary>Prefers the node after the one with index, unless another call has already moved on.</summary>
-        public void LeaveNode(int index)
+        public void LeaveNode(int index) => ReplaceNode(index, (index + 1) % addresses.Length);
+
+        public void ReplaceNode(int index, int nextIndex)
         {
             if (index == 0)
             {
                 lock (connections) probeAge.Restart();
             }
-            Interlocked.CompareExchange(ref preferredIndex, (index + 1) % addresses.Length, index);
+            Interlocked.CompareExchange(ref preferredIndex, nextIndex, index);
         }
 
         public static Response NewCanceledResponse(bool mayHaveRun) =>
@@ -155,18 +163,36 @@ namespace Seqkv
             double minTimeoutSeconds = FirstAttemptTimeoutSeconds)
         {
             var elapsed = Stopwatch.StartNew();
+            double timeoutSeconds =
+                addresses.Length == 1 || uploads.IsSlow(command.ByteCount) ? CallTimeoutSeconds : minTimeoutSeconds;
+            Response response = await RunAttemptsAsync(command, outlastsOutage, timeoutSeconds, elapsed, cancellation)
+                .ConfigureAwait(false);
+            uploads.RecordCall(command.ByteCount, elapsed.Elapsed);
+            return response;
+        }
+
+        private async Task<Response> RunAttemptsAsync(
+            Command command, bool outlastsOutage, double timeoutSeconds, Stopwatch elapsed,
+            CancellationToken cancellation)
+        {
             TimeSpan GetRemaining() =>
                 TimeSpan.FromSeconds(outlastsOutage ? OutageTimeoutSeconds : CallTimeoutSeconds) - elapsed.Elapsed;
-            double timeoutSeconds = addresses.Length > 1 ? minTimeoutSeconds : CallTimeoutSeconds;
             bool mayHaveRun = false;
             SeqkvException? lastError = null;
             for (int attempt = 1, index = SelectNode(); ; attempt++)
             {
                 Connection? connection = cancellation.IsCancellationRequested ? null : GetConnection(index);
                 if (connection == null) return NewCanceledResponse(mayHaveRun);
-                Response response = await connection
-                    .SendAsync(command, TimeSpan.FromSeconds(timeoutSeconds), GetRemaining, cancellation)
-                    .ConfigureAwait(false);
+                var slowTransfer = addresses.Length == 1
+                    ? null : new TaskCompletionSource<Response>(TaskCreationOptions.RunContinuationsAsynchronously);
+                Task<Response> pending = connection
+                    .SendAsync(command, TimeSpan.FromSeconds(timeoutSeconds), GetRemaining, cancellation, slowTransfer);
+                if (slowTransfer != null &&
+                    await Task.WhenAny(pending, slowTransfer.Task).ConfigureAwait(false) != pending)
+                {
+                    pending = new Hedger(this, command, connection, index).RunHedgesAsync(pending);
+                }
+                Response response = await pending.ConfigureAwait(false);
                 if (response.Error == null) return response;
                 // A refusal speaks only for the request that it answers, not for an earlier one.
                 mayHaveRun |= response.MayHaveRun;

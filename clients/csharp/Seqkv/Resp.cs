@@ -20,6 +20,7 @@ namespace Seqkv
         private int count;
 
         public bool IsEmpty => count == 0;
+        public int ByteCount => data.WrittenCount;
         /// <summary>The first text argument.</summary>
         public string? Name { get; private set; }
 
@@ -111,24 +112,24 @@ namespace Seqkv
         private const int BufferBytes = 320 << 10;
 
         private readonly Stream stream;
-        private readonly Action onPartialInput;
+        private readonly Action<int> onPartialInput;
         private readonly byte[] buffer = new byte[BufferBytes];
         // The arrays that still lack elements, each with the index of its next one.
         private readonly Stack<(Reply Array, int Index)> openArrays = new Stack<(Reply, int)>();
         private int start, end;
 
-        /// <summary>onPartialInput is called after input that completes no reply.</summary>
-        public ReplyReader(Stream stream, Action onPartialInput) =>
+        /// <summary>onPartialInput gets the size of input that completes no reply.</summary>
+        public ReplyReader(Stream stream, Action<int> onPartialInput) =>
             (this.stream, this.onPartialInput) = (stream, onPartialInput);
 
         public async ValueTask<Reply> ReadAsync()
         {
             Reply reply;
-            for (bool hasRead = false; !TryParseReply(out reply); hasRead = true)
+            for (int count = 0; !TryParseReply(out reply); AddInput(count))
             {
-                if (hasRead) onPartialInput();
+                if (count > 0) onPartialInput(count);
                 CompactBuffer();
-                AddInput(await stream.ReadAsync(buffer.AsMemory(end)).ConfigureAwait(false));
+                count = await stream.ReadAsync(buffer.AsMemory(end)).ConfigureAwait(false);
             }
             return reply;
         }

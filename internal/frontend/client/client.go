@@ -28,8 +28,10 @@ type Client struct {
 	// isCheckingEndpoint is set while leaveEndpointIfFailed runs.
 	isCheckingEndpoint atomic.Bool
 
-	config  Config
-	watches watchStubs
+	config     Config
+	watches    watchStubs
+	hedgeLinks hedgeLinks
+	uploads    uploadHistory
 	// ctx ends on Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -49,6 +51,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	c := &Client{addresses: slices.Clone(config.Endpoints), startTime: time.Now(), config: config, admission: newAdmission()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.hedgeLinks.byIndex = map[int64]*hedgeLink{}
 	c.activities = make([]frontend.Activity, len(c.addresses))
 	for _, address := range c.addresses {
 		c.links = append(c.links, config.NewLink(address, config))

@@ -83,11 +83,13 @@ func isEndpointFailure(failure *txn.Error) bool {
 }
 
 // leaveEndpoint prefers the endpoint after the one with index, unless another call has already moved on.
-func (c *Client) leaveEndpoint(index int64) {
+func (c *Client) leaveEndpoint(index int64) { c.replaceEndpoint(index, (index+1)%int64(len(c.links))) }
+
+func (c *Client) replaceEndpoint(index, nextIndex int64) {
 	if index == 0 {
 		c.nextProbeTime.Store(int64(time.Since(c.startTime) + probeInterval))
 	}
-	c.preferredIndex.CompareAndSwap(index, (index+1)%int64(len(c.links)))
+	c.preferredIndex.CompareAndSwap(index, nextIndex)
 }
 
 type messagePointer[Message any] interface {
@@ -113,13 +115,35 @@ func call[Response any, ResponsePointer messagePointer[Response]](
 	return response, err
 }
 
+// runAttempt calls the endpoint with index. isHedged says that other endpoints may have received request too.
+func runAttempt[Response any, ResponsePointer messagePointer[Response]](
+	ctx context.Context, c *Client, index int64, deadline frontend.Deadline, method frontend.Method,
+	request convert.Message,
+) (response *Response, isHedged bool, err error) {
+	var hedges *hedger[Response, ResponsePointer]
+	if len(c.links) > 1 {
+		hedges = &hedger[Response, ResponsePointer]{client: c, method: method, request: request, attemptIndex: index}
+		deadline.Hedger = hedges
+	}
+	response = new(Response)
+	if err = c.links[index].Call(ctx, deadline, method, request, ResponsePointer(response)); err == nil {
+		c.activities[index].RecordAnswer()
+	}
+	isHedged = hedges != nil && hedges.stopHedges()
+	if err != nil && isHedged && hedges.response.Load() != nil {
+		return hedges.response.Load(), true, nil
+	}
+	return response, isHedged, err
+}
+
 // callEndpoints runs method on the preferred endpoint and moves to the next one after a failure of the node
 // or the transport. Every method is safe to repeat, because a commit has one outcome per ID.
 func callEndpoints[Response any, ResponsePointer messagePointer[Response]](
 	ctx context.Context, c *Client, method frontend.Method, request convert.Message, startTime time.Time,
 ) (*Response, error) {
-	attemptTimeout := firstAttemptTimeout
-	if len(c.links) == 1 {
+	attemptTimeout, requestBytes := firstAttemptTimeout, int64(request.SizeVT())
+	defer c.uploads.recordCall(requestBytes, startTime)
+	if len(c.links) == 1 || c.uploads.isSlow(requestBytes) {
 		attemptTimeout = callTimeout
 	} else if method == frontend.MethodCreateSnapshot {
 		attemptTimeout = snapshotAttemptTimeout
@@ -132,13 +156,13 @@ func callEndpoints[Response any, ResponsePointer messagePointer[Response]](
 			return nil, txn.ErrCanceled.Withf("client is closed")
 		}
 		index := (firstIndex + attempt) % endpointCount
-		response, attemptStart := new(Response), time.Since(startTime)
+		attemptStart := time.Since(startTime)
 		deadline := c.activities[index].NewDeadline(attemptTimeout, callTimeout-attemptStart)
-		err := c.links[index].Call(ctx, deadline, method, request, ResponsePointer(response))
+		response, isHedged, err := runAttempt[Response, ResponsePointer](ctx, c, index, deadline, method, request)
 		if err == nil {
-			c.activities[index].RecordAnswer()
 			return response, nil
 		}
+		mayBeEnqueued = mayBeEnqueued || isHedged
 		elapsed := time.Since(startTime)
 		_, isConnectError := errors.AsType[*ConnectError](err)
 		isLastOfRound := (attempt+1)%endpointCount == 0

@@ -128,7 +128,7 @@ func (w *watcher) receiveEvents(index int64, firstEventTimeout time.Duration) er
 	defer cancel()
 	silence := time.AfterFunc(firstEventTimeout, cancel)
 	defer silence.Stop()
-	ctx = withProgress(ctx, func() { silence.Reset(watchTimeout) })
+	ctx = withProgress(ctx, func(int) { silence.Reset(watchTimeout) })
 	request := connect.NewRequest(convert.EncodeWatchRequest(w.request))
 	if token := w.client.config.Token; token != "" {
 		request.Header().Set("Authorization", "Bearer "+token)

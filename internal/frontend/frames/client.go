@@ -43,9 +43,9 @@ func Upgrade(ctx context.Context, conn net.Conn, address, token string) (*Client
 		return nil, fmt.Errorf("%w: %w", ErrNotUpgraded, err)
 	}
 	client, adopted := &Client{}, wire.Adopt(conn, serviceName, address)
-	adopted.SetPartialReadHandler(func() {
+	adopted.SetPartialReadHandler(func(byteCount int) {
 		if activity := client.activity.Load(); activity != nil {
-			activity.RecordPartialInput()
+			activity.RecordPartialInput(byteCount)
 		}
 	})
 	client.Caller = wire.NewCaller(adopted, nil)

@@ -13,6 +13,7 @@ from typing import Any
 
 from ._connection import Argument, Connection, ReplyError, encode_command, is_interruption
 from ._types import Error
+from ._upload import UploadHistory
 
 CALL_TIMEOUT = 5.0
 # How long a silent node delays a call when there is another node. It doubles with every attempt.
@@ -106,6 +107,7 @@ class NodeSet:
         self.nodes = nodes
         self.preferred_index = 0
         self._next_probe_time = 0.0
+        self._uploads = UploadHistory()
 
     def _select_node(self) -> int:
         index = self.preferred_index
@@ -131,8 +133,16 @@ class NodeSet:
         min_attempt_timeout: float = FIRST_ATTEMPT_TIMEOUT,
     ) -> Any:
         """Repeats a command after errors with `reasons`. That is safe because an ID has one outcome."""
-        command, deadline, first_index = encode_command(arguments), time.monotonic() + timeout, self._select_node()
-        attempt_timeout = min_attempt_timeout if len(self.nodes) > 1 else CALL_TIMEOUT
+        command, start_time = encode_command(arguments), time.monotonic()
+        needs_whole_timeout = len(self.nodes) == 1 or self._uploads.is_slow(len(command))
+        attempt_timeout = CALL_TIMEOUT if needs_whole_timeout else min_attempt_timeout
+        try:
+            return self._run_attempts(command, start_time + timeout, reasons, attempt_timeout)
+        finally:
+            self._uploads.record_call(len(command), time.monotonic() - start_time)
+
+    def _run_attempts(self, command: bytes, deadline: float, reasons: frozenset[str], attempt_timeout: float) -> Any:
+        first_index = self._select_node()
         may_have_run = False
         error: Error
         for attempt in itertools.count():

@@ -1,0 +1,193 @@
+//go:build unix
+
+package conformance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
+	"github.com/seqkv/seqkv/internal/knownissue"
+	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/seqkvtest"
+	"github.com/seqkv/seqkv/test/harness"
+	"github.com/seqkv/seqkv/test/history"
+)
+
+// sharedLink limits the sum of the rates of all its connections.
+type sharedLink struct {
+	limiter         *rate.Limiter
+	downloadedBytes atomic.Int64
+}
+
+// newSharedLink returns a link over which largeReplyBytes of replies take transferTime.
+func newSharedLink(transferTime time.Duration) *sharedLink {
+	return &sharedLink{limiter: rate.NewLimiter(rate.Every(transferTime/largeReplyBytes), 8<<10)}
+}
+
+// startProxy returns an address that leads to target over l.
+func (l *sharedLink) startProxy(t *testing.T, target string) string {
+	listener := openListener(t)
+	forwardReplies := func(conn, node net.Conn) {
+		defer conn.Close()
+		buffer := make([]byte, l.limiter.Burst())
+		for count, err := node.Read(buffer); err == nil; count, err = node.Read(buffer) {
+			_ = l.limiter.WaitN(t.Context(), count)
+			_, _ = conn.Write(buffer[:count])
+			l.downloadedBytes.Add(int64(count))
+		}
+	}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			if node, err := net.Dial("tcp", target); err == nil {
+				go forwardReplies(conn, node)
+				go func() {
+					_, _ = io.Copy(node, conn)
+					_ = node.Close()
+				}()
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// Two concurrent replies would both miss the timeout of the call.
+func TestLargeReadSucceedsIfEveryLinkIsSlow(t *testing.T) {
+	t.Parallel()
+	database, get := newLargeRead()
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		address := serve(t, tested, security.Policy{}, database)
+		// A loaded machine can delay the reply beyond the timeout of a call, so one success is enough.
+		require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+			proxy := newSharedLink(3700*time.Millisecond).startProxy(t, address)
+			return getFailure(tested.start(t, clientConfig{endpoints: []string{proxy, proxy}})(newPlan(get)))
+		}))
+	})
+}
+
+func getFailure(finished result) error {
+	if finished.Reason == "" {
+		return nil
+	}
+	return fmt.Errorf("%s: %s", finished.Reason, finished.Message)
+}
+
+func TestLargeReadDoesNotWaitForOneSlowLink(t *testing.T) {
+	t.Parallel()
+	database, get := newLargeRead()
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		address := serve(t, tested, security.Policy{}, database)
+		// A loaded machine can delay the second endpoint, so one success is enough.
+		require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+			link := newSharedLink(4 * time.Second)
+			finished := tested.start(t, clientConfig{endpoints: []string{link.startProxy(t, address), address}})(newPlan(get))
+			// Python waits for the whole reply, which delays no other call.
+			if byteCount := link.downloadedBytes.Load(); tested.name != "python" && byteCount > largeReplyBytes/2 {
+				return fmt.Errorf("the call has waited for %d bytes of the slow link", byteCount)
+			}
+			return getFailure(finished)
+		}))
+	})
+}
+
+// The first node's refusal is slow to arrive, and the second node has received the commit meanwhile.
+func TestRefusalOfHedgedCommitIsNotFinal(t *testing.T) {
+	t.Parallel()
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		if tested.name == "python" {
+			t.Skip("it sends no hedges")
+		}
+		link := &sharedLink{limiter: rate.NewLimiter(rate.Inf, 16)}
+		first, second := &frontendtest.Database{}, frontendtest.NewFailingDatabase(txn.ErrUnavailable)
+		first.OnCommit = func(context.Context, *txn.Transaction) (*txn.Outcome, error) {
+			link.limiter.SetLimit(200)
+			return nil, txn.ErrDiskFull.Withf("%s", strings.Repeat("m", 200))
+		}
+		first.Outcome = &txn.Outcome{ID: first.NewID(), Status: txn.StatusCommitted, Version: 1}
+		second.Outcome = first.Outcome
+		endpoints := []string{
+			link.startProxy(t, serve(t, tested, security.Policy{}, first)), serve(t, tested, security.Policy{}, second),
+		}
+		// A loaded machine can delay the hedge beyond the refusal.
+		require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+			finished := tested.start(t, clientConfig{endpoints: endpoints})(newPlan(step{Kind: string(history.Put), Key: "n"}))
+			if len(second.GetTransactions()) == 0 {
+				return errors.New("the second node has not received the commit")
+			}
+			requireStatus(t, history.Committed, finished)
+			return nil
+		}))
+	})
+}
+
+// The read takes longer than one attempt, but less than the timeout of a snapshot's read.
+func TestSnapshotReadsLargeReplyOverSlowLink(t *testing.T) {
+	t.Parallel()
+	db := seqkvtest.StartCluster(t).DB
+	_, get := newLargeRead()
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		if !tested.usesRESP() {
+			t.Skip("its reads have the timeout of a call")
+		}
+		proxy := newSharedLink(6*time.Second).startProxy(t, serve(t, tested, security.Policy{}, db))
+		run := tested.start(t, clientConfig{endpoints: []string{proxy}})
+		requireStatus(t, history.Committed, run(newLargeCommit()))
+		reads := newSnapshotPlan(false)
+		reads.Steps[0] = get
+		require.NoError(t, getFailure(run(reads)))
+	})
+}
+
+func newLargeCommit() plan {
+	var steps []step
+	for index := range largeReplyValueCount {
+		value := strings.Repeat("v", seqkv.MaxValueBytes)
+		steps = append(steps, step{Kind: string(history.Put), Key: fmt.Sprint(index), Value: value})
+	}
+	return newPlan(steps...)
+}
+
+// startWithSlowUploads returns a client of two endpoints that are silent for 2.5 s after each commit is sent.
+func startWithSlowUploads(t *testing.T, tested library) planRunner {
+	database := &frontendtest.Database{}
+	database.OnCommit = func(_ context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
+		time.Sleep(2500 * time.Millisecond)
+		// A resend has to share the link with the earlier attempts, and is too slow.
+		for _, received := range database.GetTransactions() {
+			if received != transaction && received.ID == transaction.ID {
+				return nil, txn.ErrUnavailable
+			}
+		}
+		return &txn.Outcome{ID: transaction.ID, Status: txn.StatusCommitted, Version: 1}, nil
+	}
+	address := serve(t, tested, security.Policy{}, database)
+	return tested.start(t, clientConfig{endpoints: []string{address, address}})
+}
+
+func TestSlowUploadCommitsWithTwoEndpoints(t *testing.T) {
+	t.Parallel()
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		requireStatus(t, history.Committed, startWithSlowUploads(t, tested)(newLargeCommit()))
+	})
+}
+
+func TestKnownIssueFirstSlowUploadIsAborted(t *testing.T) {
+	t.Parallel()
+	commit := newLargeCommit()
+	commit.MaxAttempts = 1
+	finished := startWithSlowUploads(t, library{name: "go"})(commit)
+	require.Contains(t, []string{"", "ABORTED"}, finished.Reason)
+	knownissue.ExpectFailure(t, "slow-upload", getFailure(finished))
+}
