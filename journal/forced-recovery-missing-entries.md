@@ -1,15 +1,17 @@
-# A recovered cluster acknowledged commits that no storage could apply
+# A recovered cluster had batches that no storage could apply
 
 **Found by** an independent model-run test of the [new forced recovery](forced-recovery-queue.md).
 
-**Symptom.** The only intact disk had batches, but not their entries in another queue partition. `cluster recover` exited with 7 and no key was readable, yet new commits were acknowledged.
+**Symptom.** The only intact disk had batches, but not their entries in another queue partition. `cluster recover` exited with 7 and no key was readable, yet new commits were acknowledged. A first fix refused those commits, and the cluster needed a restore.
 
 **Cause.** The new history kept every batch of the log without checking that its entries survived.
 
-**Partial fix.** The leader reports an obstacle while a shard has yet to apply a batch whose entries no running replica has. The log then takes no commit, and the command and status name the batch and the partition.
+**Fix.** The new history ends before the first batch that a shard has yet to apply and whose entries no running replica has. The log keeps serving the earlier batches, and forgets the later ones and their write filters. `expired_through` starts again at 0, because a discarded batch may have expired keys.
 
-**What remains.** The cluster needs a restore, although only the last batches are incomplete. Ending the history before them was not attempted: the state would have to be rebuilt for an earlier batch, and the log would have to serve the batches before it and hide those after it. By reasoning, the check does not run if the commit log keeps an intact majority while a queue partition and every copy of a shard lose the entries.
+That discards commits, so the leader waits until a quorum of the partition's replicas runs, and all running ones have been forced, have found a possible loss and have applied their logs. It still refuses if a running store has applied a later batch. Sequences can now go back, so a store ignores a reported state of an earlier history.
 
-**Test.** `TestKnownIssueForcedRecoveryRefusesBatchesWithoutEntries` requires that no commit is acknowledged, and expects the refusal.
+**What remains, by reasoning.** The survivor's last entries, which it has but does not know to be committed, are discarded too. If the commit log needs no forced recovery while a queue partition and every copy of a shard lose entries, no new history starts: the command fails, and that shard stays unreadable.
+
+**Tests.** `TestForcedRecoveryDiscardsBatchesWithoutEntries`, whose case ended with exit code 7 before. `TestNewHistoryHidesDiscardedBatches` and `TestBatchesAreDiscardedOnlyIfNoRunningReplicaCanGetTheirEntries`.
 
 **Cost.** None outside a forced recovery.

@@ -315,31 +315,48 @@ func TestRefusedRecoveryLetsMissingReplicaReturn(t *testing.T) {
 	requireKeyCount(t, cluster, "z/", recoveryKeyCount)
 }
 
-// The commit log survives with batches whose entries no queue replica and no storage has. The recovery should discard
-// only those batches. It refuses instead, and must then acknowledge no commit.
-func TestKnownIssueForcedRecoveryRefusesBatchesWithoutEntries(t *testing.T) {
+// The commit log survives with batches whose entries no queue replica and no storage has.
+func TestForcedRecoveryDiscardsBatchesWithoutEntries(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{Options: devcluster.Options{
 		StoreCount: 6, QueuePartitions: 2, HasDedicatedLog: true,
 	}})
 	survivor := cluster.Stores[2]
 	// With a dedicated log, all entries go to partition 1, which shares the last three stores with the shard.
-	commitKeys(t, cluster, "kept/")
+	kept := commitKeys(t, cluster, "kept/")
+	// Without the fourth store, an entry needs the log of the sixth, which then knows that the earlier ones are committed.
+	cluster.Stores[3].Kill()
+	commitKeys(t, cluster, "unspecified/")
+	require.NoError(t, cluster.WaitForRecovery(t.Context()))
 	cluster.Stores[5].Kill()
 	commitKeys(t, cluster, "lost/")
 	// Without the first store, a commit needs the log of survivor.
 	cluster.Stores[0].Kill()
-	commitKeys(t, cluster, "last/")
+	last := commitKeys(t, cluster, "last/")
 	killAll(cluster.Stores)
 	loseMajority(t, cluster.Stores[3:])
 	loseMajority(t, cluster.Stores[:3])
 	waitForStatusMatch(t, cluster, survivor, `cluster recover --stores (\S+,){3}`)
-	err := runPrintedRecovery(t, cluster, survivor)
+	require.NoError(t, runPrintedRecovery(t, cluster, survivor))
 
-	require.Error(t, harness.WaitForCommits(newTimeoutContext(t, unavailabilityProbe), cluster.Clients[:1]))
-	require.ErrorContains(t, err, "entries of queue partition 1")
-	waitForStatusMatch(t, cluster, survivor, "forced recovery is not complete.*restore a backup")
-	knownissue.ExpectFailure(t, "batches-without-entries", err)
+	require.Greater(t, commitKeys(t, cluster, "first/").Version, last.Version+recoveryKeyCount)
+	id, err := seqkv.ParseID(last.ID)
+	require.NoError(t, err)
+	// The new history passes the sequences of the discarded batches, and is then replayed from the log.
+	for _, prefix := range []string{"second/", "third/"} {
+		commitKeys(t, cluster, prefix)
+		for prefix, count := range map[string]int{
+			"kept/": recoveryKeyCount, "lost/": 0, "last/": 0, "first/": recoveryKeyCount, prefix: recoveryKeyCount,
+		} {
+			requireKeyCount(t, cluster, prefix, count)
+		}
+		resent := newPut(listRecoveryKeys("kept/")[recoveryKeyCount-1], "1")
+		require.Equal(t, kept, commitWithID(t, cluster.Clients[0], kept.ID, resent))
+		_, err = cluster.Clients[3].DB.GetOutcome(t.Context(), id)
+		require.ErrorIs(t, err, seqkv.ErrIDExpired)
+		killAll(cluster.Stores)
+		require.NoError(t, cluster.WaitForRecovery(t.Context()))
+	}
 }
 
 // copyDisk restarts store, and returns a copy of its data directory.

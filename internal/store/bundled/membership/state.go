@@ -36,6 +36,10 @@ func (t *Tracker) OfferState(state *pb.State) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	previous := v.state
+	// A discarded history can have higher sequences than the new one.
+	if state.Recovery.GetBaseVersion() < previous.GetRecovery().GetBaseVersion() {
+		return
+	}
 	if previous == nil || state.UpdateCount > previous.UpdateCount || state.Sequence > previous.Sequence {
 		t.config.Clock.ObservePosition(clustertime.GetPosition(state))
 		v.state = state

@@ -89,6 +89,18 @@ func (h *FilterHistory) addFilter(filter *batchFilter) {
 	h.Published.Advance(filter.Sequence)
 }
 
+// discardAfter forgets the batches after sequence, so that Add accepts those of a new history.
+func (h *FilterHistory) discardAfter(sequence uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for index := range h.filters {
+		if filter := h.filters[index].Load(); filter != nil && filter.Sequence > sequence {
+			h.filters[index].Store(nil)
+		}
+	}
+	h.Published.Advance(min(h.Published.GetValue(), sequence))
+}
+
 // find returns nil if h does not have the batch with sequence.
 func (h *FilterHistory) find(sequence uint64) *batchFilter {
 	if filter := h.filters[sequence%filterHistoryLength].Load(); filter != nil && filter.Sequence == sequence {

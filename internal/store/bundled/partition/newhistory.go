@@ -39,9 +39,11 @@ func (r *Replica) verifyCommitLog(ctx context.Context, view *membership.View, te
 		// The repetition of a topology changes nothing, and every release can read it.
 		return r.commitFirstRecord(ctx, newMessageRecord(recordTopology, end.Topology), term)
 	}
-	position, err := selectLastPosition(r.GetStart(clusterpb.StreamRequest_KIND_BATCHES), end.State, view)
+	var position *clusterpb.StoredPosition
+	logVersion := end.State.Version
+	err := r.excludeIncompleteBatches(end.State, view)
 	if err == nil {
-		err = r.checkConsumedEntries(end.State, view)
+		position, err = selectLastPosition(r.GetStart(clusterpb.StreamRequest_KIND_BATCHES), end.State, view)
 	}
 	if err != nil {
 		if previous := r.obstacle.Swap(new(err.Error())); previous == nil || *previous != err.Error() {
@@ -50,7 +52,7 @@ func (r *Replica) verifyCommitLog(ctx context.Context, view *membership.View, te
 		return nil
 	}
 	batch := newRecoveryBatch(end, position, view, known, r.config.Clock.Now())
-	slog.Warn("forced recovery: starting a new history", "log_version", end.State.Version,
+	slog.Warn("forced recovery: starting a new history", "log_version", logVersion,
 		"last_kept_version", position.Version, "base_version", batch.LastVersion)
 	return r.commitFirstRecord(ctx, newMessageRecord(recordRecovery, batch), term)
 }
@@ -224,7 +226,8 @@ func (r *Replica) startHistory(batch *pb.Batch) error {
 		return err
 	}
 	if snapshot.State.Sequence != r.state.Sequence {
-		r.batches.reset(snapshot.State.Sequence)
+		r.batches.setEnd(snapshot.State.Sequence)
+		r.Filters.discardAfter(snapshot.State.Sequence)
 	}
 	r.state, r.topology = snapshot.State, snapshot.Topology
 	return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/codec"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 )
 
@@ -64,4 +65,40 @@ func TestNewHistoryAwaitsStorageThatStillRuns(t *testing.T) {
 	view.Reports["b"].StoredPosition = nil
 	_, err := selectLastPosition(3, &pb.State{Sequence: 5, Version: 50}, view)
 	require.ErrorContains(t, err, `stores ["b"] have not reported`)
+}
+
+func TestNewHistoryHidesDiscardedBatches(t *testing.T) {
+	r := &Replica{state: &pb.State{Sequence: 3}}
+	addBatch := func(logIndex, sequence, version uint64) {
+		batch := &pb.Batch{Sequence: sequence, LastVersion: version}
+		r.batches.add(logIndex, newMessageRecord(recordBatch, batch), 0, version)
+		r.Filters.Add(batch)
+	}
+	for sequence := range uint64(3) {
+		addBatch(10+sequence, sequence+1, sequence+1)
+	}
+	earlierRefs := r.batches.findChunk(0)
+	snapshot := codec.Encode(&clusterpb.Snapshot{State: &pb.State{Sequence: 1, Version: 1}})
+	require.NoError(t, r.startHistory(&pb.Batch{RecoverySnapshot: snapshot}))
+	addBatch(20, 2, 1000)
+
+	refs := r.batches.findChunk(0)
+	require.Len(t, refs, 2)
+	require.Equal(t, []uint64{10, 20, 11}, []uint64{refs[0].logIndex, refs[1].logIndex, earlierRefs[1].logIndex})
+	require.Equal(t, Head{Sequence: 2, Version: 1000}, r.Filters.find(2).Head)
+	require.Nil(t, r.Filters.find(3))
+}
+
+func TestBatchesAreDiscardedOnlyIfNoRunningReplicaCanGetTheirEntries(t *testing.T) {
+	abandoned := &clusterpb.Report{Replicas: []*clusterpb.ReplicaReport{{Partition: 1, IsAbandoned: true}}}
+	view := &membership.View{Reports: map[string]*clusterpb.Report{"a": abandoned}, Topology: &clusterpb.Topology{
+		ReplicaCount: 3,
+		Partitions:   []*clusterpb.Partition{{}, {Placement: &clusterpb.Placement{Members: []string{"a", "b", "c"}}}},
+	}}
+	require.False(t, isAbandonedByAll(view, 1))
+	view.Reports["b"] = abandoned
+	require.True(t, isAbandonedByAll(view, 1))
+	// This store has not opened its log yet.
+	view.Reports["c"] = &clusterpb.Report{}
+	require.False(t, isAbandonedByAll(view, 1))
 }

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/seqkv/seqkv/internal/store"
@@ -31,6 +32,15 @@ type recordIndex struct {
 }
 
 func (x *recordIndex) reset(position uint64) { x.refs, x.start, x.end = nil, position, position }
+
+// setEnd makes position, which no record straddles, the next one. It keeps the earlier records unless a gap follows them.
+func (x *recordIndex) setEnd(position uint64) {
+	if position < x.start || position > x.end {
+		x.reset(position)
+	}
+	// Without spare capacity, add cannot overwrite an element that a reader still has.
+	x.refs, x.end = slices.Clip(x.refs[:len(x.refs)-len(x.findFrom(position))]), position
+}
 
 func (x *recordIndex) add(logIndex uint64, data record, clusterTime int64, version uint64) {
 	start := x.end

@@ -112,7 +112,9 @@ func (r *Replica) forceRecovery(ctx context.Context) error {
 		if topology.IsRemoved(topology.FindPartition(cluster.GetView().Topology, r.partition)) {
 			return nil
 		}
-		if errors.Is(err, consensus.ErrLossRefused) {
+		// The entry count of an abandoned replica is final.
+		if status := r.Log.GetStatus(); errors.Is(err, consensus.ErrLossRefused) &&
+			r.applied.GetValue() >= status.CommitIndex {
 			r.abandonTime.Store(new(time.Now()))
 		}
 		reason := err

@@ -92,9 +92,10 @@ func collectShardSequences(view *membership.View, recovery *pb.Recovery) (sequen
 	return sequences
 }
 
-// checkConsumedEntries returns an error, for the operator, if a shard has yet to apply a batch through state whose
-// entries no running replica has. That shard could apply no commit of a new history.
-func (r *Replica) checkConsumedEntries(state *pb.State, view *membership.View) error {
+// excludeIncompleteBatches makes state end before the first batch that a shard has yet to apply and whose entries no
+// running replica has. That shard could apply no commit of a new history. It returns an error, for the operator, while
+// a replica may still get those entries.
+func (r *Replica) excludeIncompleteBatches(state *pb.State, view *membership.View) error {
 	// entryCounts has the partitions whose running replicas all end before the cursor.
 	entryCounts := make(map[uint32]uint64)
 	for partition := uint32(1); int(partition) < len(state.Cursors); partition++ {
@@ -115,15 +116,37 @@ func (r *Replica) checkConsumedEntries(state *pb.State, view *membership.View) e
 				return err
 			}
 			for _, span := range batch.Spans {
-				if count, isShort := entryCounts[span.Partition]; isShort && span.Start+uint64(span.Count) > count {
-					return fmt.Errorf("batch %d needs entries of queue partition %d that no running store has; "+
-						"%s, or else restore a backup", batch.Sequence, span.Partition, adviceAfterFence)
+				if count, isShort := entryCounts[span.Partition]; !isShort || span.Start+uint64(span.Count) <= count {
+					continue
+				} else if !isAbandonedByAll(view, span.Partition) {
+					return fmt.Errorf("batch %d needs entries of queue partition %d that no running store has; %s. "+
+						"Otherwise force the recovery of that partition too, which discards the batch, or restore a backup",
+						batch.Sequence, span.Partition, adviceAfterFence)
 				}
+				// The discarded batches may have expired keys.
+				state.Sequence, state.Version, state.ExpiredThrough = batch.Sequence-1, batch.FirstVersion-1, 0
+				return nil
 			}
 		}
 		sequence += uint64(len(chunk.Entries))
 	}
 	return nil
+}
+
+// isAbandonedByAll reports whether a quorum of the replicas of partition runs, and none of them will get more entries.
+func isAbandonedByAll(view *membership.View, partition uint32) bool {
+	group, count := topology.FindPartition(view.Topology, partition), 0
+	if group == nil {
+		return false
+	}
+	for _, name := range topology.GetHolders(group.Placement) {
+		if replica := topology.FindReplicaReport(view.Reports[name], partition); replica.GetIsAbandoned() {
+			count++
+		} else if view.IsLive(name) && consensus.Role(replica.GetRole()) != consensus.RoleUninitialized {
+			return false
+		}
+	}
+	return count >= topology.GetQuorum(view.Topology)
 }
 
 // findMaxEntryCount returns the highest number of entries that a running replica of partition has applied.
