@@ -30,6 +30,8 @@ type Link struct {
 	// FrameType is the type of the frame that is about to pass, or zero for the end of the stream.
 	// A frame that is held also holds those behind it.
 	FrameType wire.Type
+	// FrameBytes is the size of that frame.
+	FrameBytes int
 }
 
 // Rule impairs the links that it matches.
@@ -228,7 +230,7 @@ func (n *Network) copyFrames(
 	})
 	writer := bufio.NewWriter(destination)
 	for frame := range queue {
-		link.FrameType = frame.frameType
+		link.FrameType, link.FrameBytes = frame.frameType, len(frame.encoded)
 		if !n.isUnimpaired(link) {
 			_ = writer.Flush()
 			n.waitForDelivery(ctx, link, frame.arrival)

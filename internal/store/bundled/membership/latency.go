@@ -136,7 +136,7 @@ func (t *Tracker) AddLatencyToReport(report *clusterpb.Report, now time.Time) {
 	report.Penalty = t.penalty.Update(now, stores)
 	report.StalledPeers = view.stalledPeers
 	t.readFaults.update(view, report, now)
-	t.isLeaseAvoided.Store(t.readFaults.leaseBackoff.IsActive(now))
+	t.isLeaseAvoided.Store(t.readFaults.leaseBackoff.IsActive(now) || view.IsUnableToReceive(t.name))
 	t.queueCutOff.update(now, view.isCutOffFromQueue())
 	cannotEnqueue := t.queueCutOff.hasExpired() ||
 		(view.isStalled(view.QueueLeader.Name) && !view.IsUnableToReceive(view.QueueLeader.Name))

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -32,7 +34,7 @@ type stallDetector struct {
 
 // findStalledPeers returns View.stalledPeers for v, which has its peers and reports.
 func (t *Tracker) findStalledPeers(v *View, now time.Time) (names []string) {
-	previous := t.stallDetectors
+	previous, stalledSequencer := t.stallDetectors, t.findStalledSequencer(v.Local, now)
 	t.stallDetectors = make(map[*wire.Caller]*stallDetector, len(previous))
 	for _, process := range v.Topology.Processes {
 		name, link := process.Name, v.Peers[process.Name].GetLink(LinkEnqueue)
@@ -44,16 +46,41 @@ func (t *Tracker) findStalledPeers(v *View, now time.Time) (names []string) {
 			detector = &stallDetector{link: link}
 		}
 		t.stallDetectors[link] = detector
-		if detector.update(v, name, name == t.GetView().QueueLeader.Name, now); detector.isStalled() {
+		detector.update(v, name, name == t.GetView().QueueLeader.Name, name == stalledSequencer, now)
+		if detector.isStalled() {
 			names = append(names, name)
 		}
 	}
 	return names
 }
 
-// update pings the peer with name if it gets the entries of this process and is silent, or to confirm the report of
-// another process.
-func (d *stallDetector) update(view *View, name string, isQueueLeader bool, now time.Time) {
+// drainProgress is the number of consumed entries of a partition, and the last time at which none waited or it grew.
+type drainProgress struct {
+	cursor uint64
+	time   time.Time
+}
+
+// findStalledSequencer returns the name of the sequencer if it does not consume the entries of a replica in local, and
+// otherwise "". Those entries may not reach it.
+func (t *Tracker) findStalledSequencer(local *clusterpb.Report, now time.Time) (name string) {
+	state := t.GetState()
+	if state == nil {
+		return ""
+	}
+	for _, replica := range local.Replicas {
+		progress, cursor := &t.drains[replica.Partition], store.GetCursor(state, replica.Partition)
+		if replica.QueueDepth == 0 || cursor != progress.cursor {
+			*progress = drainProgress{cursor: cursor, time: now}
+		} else if now.Sub(progress.time) >= timing.StallTimeout {
+			name = state.Holder.GetCandidate().GetName()
+		}
+	}
+	return name
+}
+
+// update pings the peer with name if it gets the entries of this process and is silent, if it is the sequencer and does
+// not consume them, or to confirm the report of another process.
+func (d *stallDetector) update(view *View, name string, isQueueLeader, isStalledSequencer bool, now time.Time) {
 	isIdle := d.link.GetIdleTime() >= timing.ResponseTimeout
 	if d.isPingPending.Load() && isIdle && (view.IsLive(name) || d.isStalled()) {
 		// The limit keeps a pause of this process from counting.
@@ -66,7 +93,7 @@ func (d *stallDetector) update(view *View, name string, isQueueLeader bool, now 
 	case d.silence >= linkResetTimeout:
 		d.link.Close()
 	case d.isPingPending.Load() || time.Since(d.lastPingTime) < timing.StallTimeout:
-	case view.countStalledSenders(name) > 0:
+	case isStalledSequencer || view.countStalledSenders(name) > 0:
 		d.sendPing(make([]byte, paddedPingBytes))
 	case isIdle && isQueueLeader:
 		d.sendPing(nil)

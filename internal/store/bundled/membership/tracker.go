@@ -61,6 +61,7 @@ type Tracker struct {
 	penalty             health.Penalty
 	absences            absenceMeter
 	lagMeters           [store.MaxPartitions]lagMeter
+	drains              [store.MaxPartitions]drainProgress
 	readFaults          readFaults
 	queueCutOff         cutOffTimer
 }
