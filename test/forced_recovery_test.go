@@ -279,6 +279,22 @@ func TestKnownIssueForcedRecoveryFromVolumeSnapshotReusesVersions(t *testing.T) 
 	knownissue.ExpectFailure(t, "suspect-1", recoverFromOldDisk(t, true, true))
 }
 
+func TestForcedRecoveryIgnoresStoreWithoutShards(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{Options: devcluster.Options{
+		StoreCount: 4, StoreFlags: []string{"--balance-interval", "1h"},
+	}})
+	cluster.Stores[2].Kill()
+	commitKeys(t, cluster, "lost/")
+	loseMajority(t, cluster.Stores[:3])
+	require.NoError(t, runPrintedRecovery(t, cluster, cluster.Stores[2]))
+	commitKeys(t, cluster, "first/")
+	waitForLogText(t, cluster.Stores[3], "setting storage aside")
+	require.NoError(t, cluster.WaitForRecovery(t.Context()))
+	requireKeyCount(t, cluster, "lost/", 0)
+	requireKeyCount(t, cluster, "first/", recoveryKeyCount)
+}
+
 // One shard is left only at the end of the surviving log, and the other only at a later batch.
 func TestKnownIssueForcedRecoveryRefusesShardsWithoutCommonBatch(t *testing.T) {
 	t.Parallel()

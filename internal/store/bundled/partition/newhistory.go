@@ -135,7 +135,10 @@ func selectLastPosition(logStart uint64, state *pb.State, view *membership.View)
 		}
 	}
 	ahead := slices.DeleteFunc(names, func(name string) bool {
-		return positions[name].Sequence <= selected.Sequence && positions[name].Version <= selected.Version
+		position := positions[name]
+		// Storage follows the log even without a copy.
+		return (position.Sequence <= selected.Sequence && position.Version <= selected.Version) ||
+			!topology.MayHaveRows(view.Topology, name, position)
 	})
 	if len(ahead) == 0 {
 		return selected, nil

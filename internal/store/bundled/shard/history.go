@@ -12,6 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/timing"
+	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
@@ -43,6 +44,9 @@ func (d *Store) joinHistory() (partition.Head, error) {
 		return head, err
 	}
 	if d.recovery = cluster.GetState().Recovery; store.IsDiscarded(d.recovery, position.Sequence, position.Version) {
+		if d.loss.Load() == nil && !topology.MayHaveRows(cluster.GetTopology(), d.config.Name, stored) {
+			return head, txn.ErrTruncated.Withf("a forced recovery has discarded batch %d", position.Sequence)
+		}
 		return head, d.newDivergenceError(position.Sequence, position.Version)
 	}
 	if partial := d.partialCopy; partial != nil && d.recovery != nil && position.Sequence <= d.recovery.Sequence {
