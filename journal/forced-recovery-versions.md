@@ -12,7 +12,7 @@
 - A read ignores a copy whose position is not in the history of the barrier's head.
 - A replica that lacks the record serves no log, and one that kept running through the recovery recovers before it follows the new leader.
 
-**What remains.** An [old disk](forced-recovery-old-disk.md) can count as intact. The same holds for a replica that was restarted halfway through the copy of its log.
+**What remains.** An [old disk](forced-recovery-old-disk.md) can count as intact.
 
 **Tests.** `TestForcedRecoveryThatLosesCommitsStartsNewHistory` and the stopped store of `TestStoreWithDiscardedCommitsStopsOnReturn` fail without the fix. No test forces the restarted import or the check in reads.
 

@@ -141,9 +141,16 @@ func (l *Log) runWriter() {
 // writeBatch retries while the disk is full. Any other failure stops the replica, which then has
 // acknowledged nothing of the batch.
 func (l *Log) writeBatch(next *batch) error {
-	for {
+	for isWritten := false; ; {
 		start := time.Now()
-		err := l.disk.WriteBatch(next.writes, next.state, next.weight)
+		err := l.disk.SaveLoss()
+		if err == nil && !isWritten {
+			err = l.disk.WriteBatch(next.writes, next.state, next.weight)
+			isWritten = err == nil
+		}
+		if err == nil && next.isLogComplete {
+			err = l.disk.ClearLoss()
+		}
 		isFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 		if l.isWriteRefused.Swap(isFull) != isFull {
 			l.logger.Warn("disk state changed", "is_disk_full", isFull, "error", err)

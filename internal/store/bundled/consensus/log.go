@@ -68,7 +68,8 @@ func Open(config Config) (*Log, error) {
 		replica: newReplica(&config, entries, state, logger, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		links:   map[string]*peerLinks{}, inbound: map[inboundKey]*wire.Conn{},
 	}
-	l.replica.isIncomplete = l.replica.isIncomplete || disk.HasQuarantinedFiles() || config.IsCopy
+	l.replica.hasLoss = l.replica.hasLoss || disk.HasLoss()
+	l.replica.isIncomplete = l.replica.hasLoss || disk.HasQuarantinedFiles() || config.IsCopy
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	l.leader.Store(&Leader{Term: state.term})
 	l.closeOnce = sync.OnceValue(func() error {

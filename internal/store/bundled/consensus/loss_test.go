@@ -26,3 +26,19 @@ func TestTermShowsWhetherForcedRecoveryCanLoseEntries(t *testing.T) {
 		require.Equal(t, disk != "intact", IsLossyBetween(earlierTerm, s.findLeader().term), disk)
 	}
 }
+
+func TestPartlyCopiedLogCountsTowardEmptyQuorum(t *testing.T) {
+	s, _, followers := startGroup(1, 3, "")
+	s.commitEntry()
+	s.runFor(time.Second)
+	s.stopNode(followers[0], false)
+	s.stopNode(followers[1], false)
+	s.damageDisk(followers[1], 0)
+	s.startNode(followers[0])
+	followers[0].isIncomplete, followers[0].hasLoss = true, true
+	s.startNode(followers[1])
+	s.runFor(5 * time.Second)
+	for _, node := range followers {
+		require.ErrorContains(t, node.checkReady(), "incomplete logs")
+	}
+}

@@ -151,7 +151,7 @@ func (r *replica) handleProbe(address string, probe *logpb.Message) {
 	r.send(address, &logpb.Message{
 		Kind: logpb.Kind_KIND_PROBE_REPLY, Sequence: probe.Sequence, Name: r.name, Term: r.term,
 		LastTerm: last.term, LastIndex: last.index, Memberships: r.log.getMembershipsFrom(r.commit),
-		IsIncomplete: r.isIncomplete,
+		IsIncomplete: r.isIncomplete, HasLoss: r.hasLoss,
 	})
 	state := r.recovery
 	if state == nil {
@@ -295,7 +295,7 @@ func (s *recovery) getCoverage() coverage {
 	return result
 }
 
-// hasEmptyQuorum reports whether a quorum has lost its logs, so that nothing proves the remaining
+// hasEmptyQuorum reports whether a quorum has lost its logs or a part of them, so that nothing proves the remaining
 // ones complete. Empty logs are expected only while no log has grown since the bootstrap.
 func (r *replica) hasEmptyQuorum() bool {
 	state := r.recovery
@@ -305,9 +305,10 @@ func (r *replica) hasEmptyQuorum() bool {
 	}
 	return lastIndex > BootstrapIndex && hasQuorum(state.memberships[0], func(member *logpb.Member) bool {
 		if state.isLocal(member) {
-			return r.log.getLastIndex() == 0
+			return r.hasLoss
 		}
-		return state.hasAnswered(member) && state.replies[member.Address].LastIndex == 0
+		reply := state.replies[member.Address]
+		return state.hasAnswered(member) && (reply.HasLoss || reply.LastIndex == 0)
 	})
 }
 
@@ -397,7 +398,7 @@ func (r *replica) describeRecovery() error {
 	case r.isBlockedByEmptyQuorum():
 		return txn.ErrUnavailable.Withf(
 			"replica %q cannot prove that any log is complete, because a majority of the replicas "+
-				"have empty directories; restore one of them, or force recovery", r.name)
+				"have empty directories or incomplete logs; restore one of them, or force recovery", r.name)
 	case state.local != nil && state.stage < stageCopy:
 		return txn.ErrUnavailable.Withf("replica %q is recovering and awaits %s", r.name,
 			formatMembers(state.getAwaitedMembers()))

@@ -58,8 +58,10 @@ type replica struct {
 	wasForced bool
 	// isIncomplete reports that the replica started with an empty, damaged or copied log, and has not recovered since.
 	isIncomplete bool
-	refusesLoss  bool
-	id           uint64
+	// hasLoss is isIncomplete without the cases in which the log may be intact: a copy, or a damaged segment header.
+	hasLoss     bool
+	refusesLoss bool
+	id          uint64
 	// addresses maps member IDs to addresses, including members that the local log does not list yet.
 	addresses map[uint64]string
 
@@ -87,6 +89,7 @@ func newReplica(config *Config, log *entryLog, state hardState, logger *slog.Log
 	}
 	r.peers = map[string]*peer{}
 	r.isIncomplete, r.refusesLoss = log.getLastIndex() == 0, config.RefusesLoss
+	r.hasLoss = r.isIncomplete
 	r.open, r.demotion, r.fetchBytes = &batch{}, newDemotion(config), defaultFetchBytes
 	r.reads.sequence = random.Uint64()
 	r.startRecovery()
@@ -107,7 +110,7 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 // startRaft ends recovery. The replica may have voted in its current term, so it records a vote
 // for itself, which it never uses.
 func (r *replica) startRaft(id uint64) {
-	r.id, r.vote, r.recovery, r.isIncomplete = id, id, nil, false
+	r.id, r.vote, r.recovery, r.isIncomplete, r.hasLoss = id, id, nil, false, false
 	r.leaderSynced, r.acknowledged = position{}, position{}
 	r.raft, r.err = raft.NewRawNode(&raft.Config{
 		ID: id, Storage: raftStorage{r.log, r.hardState}, Applied: r.commit, Logger: raftLogger{r.logger},

@@ -16,6 +16,9 @@ type batch struct {
 	writes []wal.Write
 	state  wal.State
 
+	// isLogComplete says that the log has all that recovery requires once the batch is synced.
+	isLogComplete bool
+
 	isDirty bool
 	// isDeferred says that only deferred entries have made the batch dirty.
 	isDeferred bool
@@ -117,7 +120,7 @@ func (r *replica) takeBatch() *batch {
 	}
 	r.writing, r.open = r.open, &batch{}
 	r.writing.state = wal.State{Term: r.term, Vote: r.vote, Commit: r.commit, LastIndex: r.log.getLastIndex()}
-	r.writing.startTick = r.now
+	r.writing.startTick, r.writing.isLogComplete = r.now, r.recovery == nil || r.recovery.stage == stageSync
 	return r.writing
 }
 

@@ -237,7 +237,7 @@ func (a Availability) describeBlockedPartitions() string {
 	slices.Sort(addresses)
 	command := "seqkv cluster recover --stores " + strings.Join(slices.Compact(addresses), ",")
 	if len(missing) == 0 {
-		return fmt.Sprintf("a majority of the replicas of partitions %d have empty directories. "+
+		return fmt.Sprintf("a majority of the replicas of partitions %d have empty directories or incomplete logs. "+
 			"Restore one of them. If they are lost, run: %s", partitions, command)
 	}
 	remedy := "start it under its old name and address with an empty --data-dir"

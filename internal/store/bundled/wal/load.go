@@ -25,6 +25,8 @@ type scannedSegment struct {
 	isScanned bool
 	// tailOffset is the start of the last batch.
 	tailOffset int64
+	// hasLaterBatch says that synced batches follow the first invalid record.
+	hasLaterBatch bool
 }
 
 func (w *WAL) loadSegments(logger *slog.Logger) (*Contents, error) {
@@ -60,6 +62,11 @@ func (w *WAL) loadNewestChain(candidates []*scannedSegment, logger *slog.Logger)
 			replay.applySegment(scanned)
 		}
 		if replay.isComplete() {
+			if last := chain[len(chain)-1]; last.hasLaterBatch {
+				logger.Warn("ignoring the batches from a damaged record on; the replica recovers from its peers",
+					"file", last.file.path, "offset", last.length)
+				w.pool.hasLoss = true
+			}
 			if err := w.adoptSegments(replay.segments, chain[len(chain)-1].tailOffset); err != nil {
 				return nil, err
 			}
@@ -67,11 +74,13 @@ func (w *WAL) loadNewestChain(candidates []*scannedSegment, logger *slog.Logger)
 		}
 		logger.Warn("ignoring segments that are not a complete log; the replica recovers from its peers",
 			"first_file", chain[0].file.path, "segment_count", len(chain))
+		w.pool.hasLoss = true
 		candidates = slices.DeleteFunc(
 			candidates,
 			func(candidate *scannedSegment) bool { return slices.Contains(chain, candidate) },
 		)
 	}
+	w.pool.hasLoss = true
 	return nil, nil
 }
 
@@ -176,7 +185,7 @@ func (s *scannedSegment) scanRecords(data []byte) error {
 	for offset := segmentHeaderBytes; ; {
 		decoded, err := decodeRecord(data[offset:], s.salt)
 		if errors.Is(err, errChecksum) {
-			s.records = s.records[:completeCount]
+			s.records, s.hasLaterBatch = s.records[:completeCount], hasLaterBatch(data[offset:], s.salt)
 			return nil
 		}
 		if err != nil {

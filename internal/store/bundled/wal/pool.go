@@ -41,6 +41,7 @@ type spareFile struct {
 
 // filePool owns the log's directory and the files that hold no needed segment.
 type filePool struct {
+	lossState
 	fs           vfs.FS
 	path         string
 	lock         io.Closer

@@ -596,8 +596,10 @@ type Message struct {
 	// In a probe: an operator has forced the recovery.
 	IsForced bool `protobuf:"varint,22,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
 	// In a probe reply: the sender started with an empty or damaged log, and has not recovered since.
-	IsIncomplete bool     `protobuf:"varint,50,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
-	Addresses    []string `protobuf:"bytes,23,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	IsIncomplete bool `protobuf:"varint,50,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// In a probe reply: is_incomplete, and the loss of synced entries is certain.
+	HasLoss   bool     `protobuf:"varint,51,opt,name=has_loss,json=hasLoss,proto3" json:"has_loss,omitempty"`
+	Addresses []string `protobuf:"bytes,23,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// In a fetch reply: the entries after which the following fetches start, so that they can overlap.
 	NextFetches []*Position `protobuf:"bytes,30,rep,name=next_fetches,json=nextFetches,proto3" json:"next_fetches,omitempty"`
 	// In a fetch: the size of the reply, or zero for the highest.
@@ -801,6 +803,13 @@ func (x *Message) GetIsIncomplete() bool {
 	return false
 }
 
+func (x *Message) GetHasLoss() bool {
+	if x != nil {
+		return x.HasLoss
+	}
+	return false
+}
+
 func (x *Message) GetAddresses() []string {
 	if x != nil {
 		return x.Addresses
@@ -875,7 +884,7 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"<\n" +
 	"\aSilence\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x14\n" +
-	"\x05ticks\x18\x02 \x01(\x03R\x05ticks\"\xd4\a\n" +
+	"\x05ticks\x18\x02 \x01(\x03R\x05ticks\"\xef\a\n" +
 	"\aMessage\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seqkv.raftlog.v1.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x16\n" +
@@ -902,7 +911,8 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\x04name\x18\x14 \x01(\tR\x04name\x12>\n" +
 	"\vmemberships\x18\x15 \x03(\v2\x1c.seqkv.raftlog.v1.MembershipR\vmemberships\x12\x1b\n" +
 	"\tis_forced\x18\x16 \x01(\bR\bisForced\x12#\n" +
-	"\ris_incomplete\x182 \x01(\bR\fisIncomplete\x12\x1c\n" +
+	"\ris_incomplete\x182 \x01(\bR\fisIncomplete\x12\x19\n" +
+	"\bhas_loss\x183 \x01(\bR\ahasLoss\x12\x1c\n" +
 	"\taddresses\x18\x17 \x03(\tR\taddresses\x12=\n" +
 	"\fnext_fetches\x18\x1e \x03(\v2\x1a.seqkv.raftlog.v1.PositionR\vnextFetches\x12\x1f\n" +
 	"\vfetch_bytes\x18\x1f \x01(\rR\n" +

@@ -201,6 +201,7 @@ func (m *Message) CloneVT() *Message {
 	r.Name = m.Name
 	r.IsForced = m.IsForced
 	r.IsIncomplete = m.IsIncomplete
+	r.HasLoss = m.HasLoss
 	r.FetchBytes = m.FetchBytes
 	r.MembershipEntry = m.MembershipEntry.CloneVT()
 	if rhs := m.Entries; rhs != nil {
@@ -611,6 +612,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.IsIncomplete != that.IsIncomplete {
+		return false
+	}
+	if this.HasLoss != that.HasLoss {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1048,6 +1052,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasLoss {
+		i--
+		if m.HasLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.IsIncomplete {
 		i--
@@ -1544,6 +1560,9 @@ func (m *Message) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsIncomplete {
+		n += 3
+	}
+	if m.HasLoss {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3137,6 +3156,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIncomplete = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4757,6 +4796,26 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsIncomplete = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
