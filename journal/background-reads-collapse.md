@@ -6,7 +6,7 @@ A regression of [background reads](conditions-on-large-values.md), found by an i
 
 **Cause.** Reads that were slow only because of the network also went to the background, which reads 1,024 keys per round trip and applies no backpressure. Its queue exceeded the 4 s after which an entry is aborted. Entries that stayed in their batches were read as slowly, and timed out.
 
-**Fix.** A read reports the size of the values that it has summarized. Without large values, an entry stays in its batch if the background reads are busy or the queue is long, and the batch then reads 16 requests at a time again. The case now has 454 commits and no other outcome, against 535 for 90a87b3, in one run each on three cores.
+**Fix.** A read reports the size of the values that it has summarized. Without large values, an entry stays in its batch if the background reads are busy or the queue is long, and the batch then reads 16 requests at a time again. It does so from its first read unless large values were read in the last 5 s, because without spare CPU the extra round trip still collapsed the load. The case now has 454 commits and no other outcome, against 535 for 90a87b3, in one run each on three cores.
 
 **Rejected.** Judging the cost by the duration of the reads, which load prolongs too. Limiting the background queue for all entries, with which three concurrent calls on large values would delay every other commit again.
 

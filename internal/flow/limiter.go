@@ -11,7 +11,7 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// largeWindowBytes is the fixed limit for requests above lane.MaxSmallBytes, which wait for the slots of a store.
+// largeWindowBytes is the highest limit for requests above lane.MaxSmallBytes, which wait for the slots of a store.
 const largeWindowBytes = 16 << 20
 
 // cpuWaitCount is how often a request waits for the node's CPU: to be sent, to be received and to be returned.
@@ -89,10 +89,12 @@ func (l *Limiter) Admit(ctx context.Context, size int, isContinuation bool) (Per
 	l.backlogs[permit.class].add(waiting)
 	l.scheduleRefusal(l.timeout)
 	bottleneck := w.bottleneck
-	l.mutex.Unlock()
 	if permit.class == classLarge {
-		bottleneck = BulkLog
+		if bottleneck = BulkLog; w.limitBytes < largeWindowBytes {
+			bottleneck = Sequencer
+		}
 	}
+	l.mutex.Unlock()
 	delayedRequests[bottleneck].Inc()
 
 	select {
@@ -202,6 +204,8 @@ func (l *Limiter) ReleaseAnswered(permit Permit, stage Stage, latency time.Durat
 			delays := l.getDelays(permit.class)
 			w.adjust(now, &delays)
 		}
+	} else {
+		w.adjustLarge(permit.chargedBytes, min(l.getReport(latency)[Sequencer], latency))
 	}
 	l.removeCharge(permit, now)
 }

@@ -385,3 +385,43 @@ func TestModerateLatencyOfLightlyLoadedClusterRefusesNothing(t *testing.T) {
 		require.Less(t, result.lastLatency, 150*time.Millisecond)
 	})
 }
+
+func TestExcessOfLargeRequestsIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callerCount, requestSize, rate = 150, 100 << 10, 20
+		const warmUp, duration = 15 * time.Second, 30 * time.Second
+		cluster, start := newTestCluster(), time.Now()
+		cluster.limitRate(StageCommit, rate)
+		var timelyCount, lateCount atomic.Int64
+		commit := func() {
+			admitted, err := cluster.Admit(t.Context(), requestSize, false)
+			if err != nil {
+				return
+			}
+			cluster.serve[StageCommit]()
+			latency := time.Since(admitted.Start)
+			cluster.ReleaseAnswered(admitted, StageCommit, latency)
+			if time.Since(start) > warmUp && latency > txn.MaxQueueWait/2 {
+				lateCount.Add(1)
+			} else if time.Since(start) > warmUp {
+				timelyCount.Add(1)
+			}
+		}
+		var callers sync.WaitGroup
+		for range callerCount {
+			callers.Go(func() {
+				for time.Since(start) < warmUp+duration {
+					commit()
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		callers.Wait()
+		require.Zero(t, lateCount.Load())
+		require.Greater(t, float64(timelyCount.Load()), 0.9*rate*duration.Seconds())
+		for range largeWindowBytes / requestSize {
+			commit()
+		}
+		require.Equal(t, largeWindowBytes, cluster.windows[classLarge].limitBytes)
+	})
+}

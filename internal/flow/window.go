@@ -3,6 +3,8 @@ package flow
 import (
 	"math"
 	"time"
+
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 const (
@@ -181,4 +183,14 @@ func (w *window) adjust(now time.Duration, delays *Delays) {
 		w.answers[stage] = answerSums{a.latencySum / 2, a.squareSum / 2, a.sentSum / 2}
 	}
 	w.lastAdjustment, w.peakBytes, w.unreportedDelay = now, w.usedBytes, 0
+}
+
+// adjustLarge is adjust for the window of the large requests, after the answer to one of chargedBytes. The stores pace
+// their transfers, but not the sequencer's work. While sequencerDelay is long, each round trip halves the use.
+func (w *window) adjustLarge(chargedBytes int, sequencerDelay time.Duration) {
+	if sequencerDelay < timing.StallTimeout {
+		w.limitBytes = min(w.limitBytes+chargedBytes, largeWindowBytes)
+	} else {
+		w.limitBytes = max(min(w.limitBytes, w.usedBytes)-chargedBytes/2, minWindowBytes)
+	}
 }

@@ -48,6 +48,8 @@ type backgroundReads struct {
 	all []*backgroundRead
 	// pending is the one whose requests are outstanding. It may have left all.
 	pending *backgroundRead
+	// largeValuesExpiry is the monotonic time until which batches expect large values, because a read has had some.
+	largeValuesExpiry time.Duration
 }
 
 // attachRead moves the read of which it is the resend, if any, to it.earlierRead. It aborts it if that is overdue.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -55,6 +56,9 @@ func (r *Resolver) Prepare(b *Batch) []*pb.ReadRequest {
 		// The entry may be the one that stopped the previous holder, so nothing is read for it.
 		it.isAborted = it.isAborted || isOverdue(it.enqueueTime, r.clusterTime)
 	}
+	// Under load, a first round that only shows the size of the values would cost each batch a round trip.
+	b.keepsLargeEntries = len(b.items) > 0 && r.now >= r.backgroundReads.largeValuesExpiry &&
+		r.isDeferralSlow(b.items[0])
 	r.prepared = append(r.prepared, b)
 	r.listUnknownIDs(b)
 	r.loadOperandChains(b, &r.window.recordLog)
@@ -268,7 +272,9 @@ func (r *Resolver) supplyValues(b *Batch, operandIndexes []int, result *pb.ReadR
 	if len(result.Outcomes) > 0 {
 		return txn.ErrMalformed.Withf("prefetch result has %d outcomes, expected 0", len(result.Outcomes))
 	}
-	b.summarizedBytes += result.SummarizedBytes
+	if b.summarizedBytes += result.SummarizedBytes; b.summarizedBytes >= minLargeValueBytes {
+		r.backgroundReads.largeValuesExpiry = r.now + timing.CallTimeout
+	}
 	reader := txn.NewReader(result.Values)
 	for _, operandIndex := range operandIndexes {
 		version, summary, expireTime := store.UnpackValue(store.ReadValue(&reader))
