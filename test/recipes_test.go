@@ -148,6 +148,8 @@ func testAuditAndRollback(t *testing.T, undo undoFunction) {
 		require.NoError(t, undo(t, source, target, history, exploit.Version))
 		require.Equal(t, expectedKeys, listPlayerKeys(t, live))
 	}
+	require.NoError(t, recipes.TradeItem(t.Context(), live, "1", "bob", "alice", "sword", 1))
+	require.Equal(t, expectedKeys, listPlayerKeys(t, live), "the ID of an undone trade stays used")
 }
 
 func TestUndoRevertsExactlyTheDependentTransactions(t *testing.T) {
@@ -181,6 +183,7 @@ func testUndoOfDependentTransactions(t *testing.T, undo undoFunction) {
 	runFunction(func(tx *seqkv.Txn) error { tx.Put([]byte("player/bob/pass"), nil, deadline); return nil })
 	exploit := runFunction(func(tx *seqkv.Txn) error {
 		tx.Delete(sword)
+		tx.Put([]byte("player/mallory/\xff"), nil)
 		tx.Put([]byte("player/mallory/pass"), nil, deadline)
 		recipes.SendMail(tx, "mallory", []byte("gold"))
 		return recipes.SetScore(ctx, tx, "mallory", 999)

@@ -196,7 +196,7 @@ def require_unchanged(live: seqkv.Client, tx: seqkv.Transaction, versions: dict[
 
 def write_item(tx: seqkv.Transaction, item: seqkv.Item) -> None:
     """Gives a key the state in `item`."""
-    match = re.fullmatch("player/([^/]+)/rank", item.key.decode())
+    match = re.fullmatch("player/([^/]+)/rank", item.key.decode(errors="surrogateescape"))
     if item.value is None:
         if match:
             remove_score(tx, match[1])
@@ -224,8 +224,9 @@ def undo_exploit(live: seqkv.Client, restored: seqkv.Client, history: Iterable[s
             if end := parse_bytes(change, "end"):
                 deleted_ranges.append((parse_bytes(change, "start"), end))
         items = [parse_change(change) for change in event["changes"]]
-        # The keys of the leaderboard follow from "player/NAME/rank".
-        items = [item for item in items if not item.key.startswith((b"rank/", b"rank-count/"))]
+        # The keys of the leaderboard follow from "player/NAME/rank". Idempotency keys stay, so that a late retry
+        # cannot repeat an undone trade.
+        items = [item for item in items if not item.key.startswith((b"rank/", b"rank-count/", b"trade/"))]
         # Keys that expire together do not depend on each other.
         for group in [items] if event.get("transaction_id") else [[item] for item in items]:
             if version == exploit_version or any(item.key in versions for item in group):

@@ -19,6 +19,8 @@ var (
 	// rankingPattern matches the keys of the leaderboard, which follow from those that scorePattern matches.
 	rankingPattern = regexp.MustCompile(`^rank(-count)?/`)
 	scorePattern   = regexp.MustCompile(`^player/([^/]+)/rank$`)
+	// idempotencyPattern matches the idempotency keys. They stay, so that a late retry cannot repeat an undone trade.
+	idempotencyPattern = regexp.MustCompile(`^trade/`)
 )
 
 // historyChange is one change in the output of "seqkv history --json".
@@ -83,7 +85,7 @@ func planUndo(history io.Reader, exploitVersion uint64) (*undoPlan, error) {
 				deletedRanges = append(deletedRanges, seqkv.Range{
 					Start: append(change.StartBase64, change.Start...), End: append(change.EndBase64, change.End...),
 				})
-			case rankingPattern.MatchString(key):
+			case rankingPattern.MatchString(key), idempotencyPattern.MatchString(key):
 			case !isUndone:
 				plan.keptItems[key] = item
 			case change.Deleted:
