@@ -4,10 +4,8 @@ package test
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"testing"
@@ -17,7 +15,6 @@ import (
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/devcluster"
-	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/test/faultfs"
 	"github.com/seqkv/seqkv/test/harness"
@@ -90,31 +87,6 @@ func TestKnownIssueKeyOutlastsItsDeadlineAfterAnOutage(t *testing.T) {
 		symptom = errors.New("a fresh read returned the key after its deadline")
 	}
 	knownissue.ExpectFailure(t, "suspect-15", symptom)
-}
-
-func TestKnownIssueClippedRangeDeletesExceedTheWatchMessageLimit(t *testing.T) {
-	t.Parallel()
-	db := startCluster(t, harness.Options{}).Clients[3].DB
-	ctx := newTimeoutContext(t, harness.RecoveryTimeout)
-	watcher, err := db.Watch(ctx, seqkv.WatchRequest{Prefix: bytes.Repeat([]byte("s"), 300)})
-	require.NoError(t, err)
-	_, err = db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
-		for range seqkv.MaxOperations {
-			tx.DeleteRange([]byte("s"), []byte("t"))
-		}
-		return nil
-	})
-	require.NoError(t, err)
-	event := &seqkv.Event{}
-	for len(event.Changes) == 0 {
-		event, err = watcher.Next(ctx)
-		require.NoError(t, err)
-	}
-	var symptom error
-	if byteCount := convert.EncodeEvent(event).SizeVT(); byteCount > 5<<20 {
-		symptom = fmt.Errorf("the message has %d bytes", byteCount)
-	}
-	knownissue.ExpectFailure(t, "promise-1", symptom)
 }
 
 func TestKnownIssueUnfinishedFunctionCommitsPartialWrites(t *testing.T) {

@@ -205,5 +205,8 @@ func (s *Session) NewID() txn.ID {
 	return database.NewID()
 }
 
+// HasDatabase reports whether any call so far can have reached a database.
+func (s *Session) HasDatabase() bool { return s.gateway.database.Load() != nil }
+
 // CheckReady implements Database.
 func (s *Session) CheckReady() error { return s.gateway.CheckReady() }

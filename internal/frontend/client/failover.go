@@ -151,6 +151,8 @@ func callEndpoints[Response any, ResponsePointer messagePointer[Response]](
 	endpointCount := int64(len(c.links))
 	firstIndex := c.selectEndpoint()
 	mayBeEnqueued, hasTimedOut, isDial := false, false, method == frontend.MethodNewTransactionID
+	// A proxy without a node can also answer that it has no such method, so every endpoint must say so.
+	mayLackSnapshots := method == frontend.MethodCreateSnapshot
 	for attempt := int64(0); ; attempt++ {
 		if c.isClosed.Load() {
 			return nil, txn.ErrCanceled.Withf("client is closed")
@@ -172,6 +174,10 @@ func callEndpoints[Response any, ResponsePointer messagePointer[Response]](
 			attemptTimeout, hasTimedOut = min(2*attemptTimeout, callTimeout), false
 		}
 
+		mayLackSnapshots = mayLackSnapshots && errors.Is(err, errUnknownMethod)
+		if mayLackSnapshots && isLastOfRound {
+			return nil, txn.ErrIncompatible.Withf("no endpoint serves CreateSnapshot")
+		}
 		failure := txn.AsError(err)
 		if method == frontend.MethodCommit && mayBeEnqueued && convert.IsRefusal(failure) &&
 			failure.Code != txn.CodeAlreadyExists {

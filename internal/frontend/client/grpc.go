@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -30,6 +31,8 @@ var grpcOptions = connect.WithClientOptions(
 	connect.WithGRPC(), connect.WithCodec(convert.ProtoCodec{}), connect.WithReadMaxBytes(MaxResponseBytes),
 	connect.WithAcceptCompression("gzip", nil, nil),
 )
+
+var errUnknownMethod = errors.New("method is not served")
 
 // grpcLink is a Link of unary gRPC calls.
 type grpcLink struct {
@@ -116,6 +119,9 @@ func (l *grpcLink) call(ctx context.Context, method frontend.Method, request, re
 	}
 	answer, err := stub.CallUnary(ctx, envelope)
 	if err != nil {
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			return txn.ErrUnavailable.Withf("%w: %w", errUnknownMethod, errors.Unwrap(err))
+		}
 		return convert.DecodeError(err)
 	}
 	return response.UnmarshalVTUnsafe(*answer.Msg)

@@ -3,6 +3,7 @@ package grpc
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -43,6 +44,21 @@ func (w *watchStream) Flush() {
 	}
 }
 
+// requestErrorInterceptor gives a reason to the errors with which connect refuses the request of a stream.
+type requestErrorInterceptor struct{ connect.UnaryInterceptorFunc }
+
+func (requestErrorInterceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		err := next(ctx, conn)
+		refusal, ok := errors.AsType[*connect.Error](err)
+		if ok && len(refusal.Details()) == 0 &&
+			(refusal.Code() == connect.CodeResourceExhausted || refusal.Code() == connect.CodeInvalidArgument) {
+			return convert.EncodeError(txn.ErrInvalidArgument.Withf("cannot read the request: %s", refusal.Message()))
+		}
+		return err
+	}
+}
+
 // registerWatch adds KVService.Watch, as a stream of gRPC or Connect, and as JSON lines.
 func (s *Server) registerWatch() {
 	const method = frontend.MethodWatch
@@ -50,7 +66,8 @@ func (s *Server) registerWatch() {
 		return convert.EncodeError(ctx.Value(watchStreamKey{}).(*watchStream).sendEvents(ctx, request, stream.Send))
 	}
 	options := newHandlerOptions(method, maxWatchRequestBytes)
-	handler := connect.NewServerStreamHandlerSimple(method.GetPath(), serve, options, withCompressedRequests)
+	handler := connect.NewServerStreamHandlerSimple(method.GetPath(), serve, options, withCompressedRequests,
+		connect.WithInterceptors(requestErrorInterceptor{}))
 	s.addRoute(method, func(call *httpCall, request *http.Request) {
 		stream := &watchStream{httpCall: call, server: s}
 		request = call.WrapRequest(context.WithValue(request.Context(), watchStreamKey{}, stream), request)
@@ -80,7 +97,10 @@ func (w *watchStream) sendEvents(ctx context.Context, request *envelope, send fu
 		_ = controller.SetWriteDeadline(time.Now().Add(finalWriteTimeout))
 		cancel()
 	})()
-	watcher, err := w.GetSession().Watch(ctx, convert.DecodeWatchRequest(message))
+	decoded := convert.DecodeWatchRequest(message)
+	// Watch reports an invalid range.
+	keyRange, _ := decoded.GetRange()
+	watcher, err := w.GetSession().Watch(ctx, decoded)
 	if err == nil {
 		defer watcher.Close()
 	}
@@ -91,7 +111,7 @@ func (w *watchStream) sendEvents(ctx context.Context, request *envelope, send fu
 			// The event leaves the buffer of the watch, for which it was admitted.
 			byteCount := frontend.GetEventBytes(event)
 			w.Charge.Force(byteCount)
-			err = send(&envelope{message: convert.EncodeEvent(event)})
+			err = send(&envelope{message: encodeBoundedEvent(event, keyRange)})
 			w.Charge.Force(-byteCount)
 		}
 	}

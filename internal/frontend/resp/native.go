@@ -219,7 +219,7 @@ func serveCommit(ctx context.Context, session *frontend.Session, arguments [][]b
 		return err
 	}
 	outcome, err := session.Commit(ctx, transaction)
-	if err != nil && !isRefusal(err) && !errors.Is(err, txn.ErrIDExpired) {
+	if err != nil && !isRefusal(err) && !errors.Is(err, txn.ErrIDExpired) && session.HasDatabase() {
 		return newUnknownOutcomeError(id, err)
 	}
 	return reply.writeOutcomeUnlessError(outcome, err)
