@@ -14,6 +14,10 @@ const (
 	maxBlindTombstones = 1024
 	// maxSmallRangeRows is the most stored rows that a small range has.
 	maxSmallRangeRows = 256
+	// The reserve of the disk counts only the bounds of a deleted range. So the point tombstones of a checkpoint exceed
+	// those by at most maxExtraTombstoneBytes, and by nothing on a full disk. Each key counts keyOverheadBytes more.
+	maxExtraTombstoneBytes = 32 << 20
+	keyOverheadBytes       = 16
 )
 
 // deleteSmallRange deletes the stored rows in [start, end) by key, unless it reports that a range tombstone should.
@@ -27,12 +31,20 @@ func (w *changeWriter) deleteSmallRange(start, end []byte) (isDeleted bool, err 
 	} else if w.stored, err = w.files.engine.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}); err != nil {
 		return false, err
 	}
+	maxExtraBytes := maxExtraTombstoneBytes
+	if e := w.files.engine; e.isSpaceLow() || e.IsDiskFull() {
+		maxExtraBytes = 0
+	}
 	var keys [][]byte
-	for isValid := w.stored.First(); isValid && len(keys) <= maxSmallRangeRows; isValid = w.stored.Next() {
+	extraBytes := w.extraBytes - len(lower) - len(upper) - 2*keyOverheadBytes
+	for isValid := w.stored.First(); isValid; isValid = w.stored.Next() {
+		if extraBytes += len(w.stored.Key()) + keyOverheadBytes; len(keys) == maxSmallRangeRows || extraBytes > maxExtraBytes {
+			return false, nil
+		}
 		keys = append(keys, bytes.Clone(w.stored.Key()[1:]))
 	}
 	// A range tombstone also deletes what cannot be read.
-	isDeleted = len(keys) <= maxSmallRangeRows && w.stored.Error() == nil
+	isDeleted, w.extraBytes = w.stored.Error() == nil, extraBytes
 	for index := 0; isDeleted && index < len(keys) && err == nil; index++ {
 		err = w.files.delete(w.space, keys[index])
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -40,4 +41,34 @@ func TestManySmallRangeDeletesLeaveFewRangeTombstones(t *testing.T) {
 		actual = append(actual, string(row.Key))
 	}
 	require.Equal(t, expected, actual)
+}
+
+// The reserve of a full disk counts only the dirty bytes of a checkpoint.
+func TestSmallRangeDeletesOfLongKeysMakeASmallCheckpointOnAFullDisk(t *testing.T) {
+	const rangeCount, rowsPerRange = 100, 100
+	e, source := openEngine(t, Options{IsSpaceLow: func() bool { return true }}), rand.NewChaCha8([32]byte{})
+	var puts, deletes []store.Write
+	for index := range maxBlindTombstones + rangeCount {
+		start := makeKey(2 * index)
+		deletes = append(deletes, store.Write{Kind: txn.MutationDeleteRange, Key: start, Value: makeKey(2*index + 1)})
+		puts = append(puts, makePut(start, nil), makePut(makeKey(2*index+1), nil))
+		for count := 0; index >= maxBlindTombstones && count < rowsPerRange; count++ {
+			key := make([]byte, txn.MaxKeyBytes)
+			_, _ = source.Read(key[copy(key, start):])
+			puts = append(puts, makePut(key, nil))
+		}
+	}
+	applyWrites(t, e, puts...)
+	makeCheckpoint(t, e)
+	evictAll(t, e)
+	// This keeps compactions from dropping the rows.
+	snapshot := e.db.NewSnapshot()
+	defer snapshot.Close()
+	rowBytes := getTableBytes(e)
+	applyWrites(t, e, deletes...)
+	makeCheckpoint(t, e)
+	require.Less(t, getTableBytes(e), rowBytes*11/10)
+	page, err := e.ReadRowPage(txn.Range{}, 1<<30)
+	require.NoError(t, err)
+	require.Len(t, page.Rows, len(deletes))
 }

@@ -104,6 +104,8 @@ type changeWriter struct {
 	// rangeCount is the number of deleted ranges so far, and stored reads their rows. It is nil until that is needed.
 	rangeCount int
 	stored     *pebble.Iterator
+	// extraBytes is the size of the point tombstones that replace ranges, less that of their bounds.
+	extraBytes int
 }
 
 func (w *changeWriter) addChange(key, value []byte, version uint64) error {
