@@ -6,12 +6,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/health"
-	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/storetest"
@@ -42,7 +42,7 @@ func TestStoreWithHungTableReadsShedsNodesAndReadsOtherCopies(t *testing.T) {
 	c.waitUntil(faulty.CheckReady)
 }
 
-func TestKnownIssueStallOfAllDisksMarksReadingStoreSlow(t *testing.T) {
+func TestStallOfAllDisksMarksNoStoreSlow(t *testing.T) {
 	t.Parallel()
 	shape, stalls := withDiskStalls(defaultLayout, matchReads(".sst"))
 	c, _ := startColdCluster(t, shape)
@@ -50,21 +50,32 @@ func TestKnownIssueStallOfAllDisksMarksReadingStoreSlow(t *testing.T) {
 	var read sync.WaitGroup
 	// Cleanups run in reverse order, so the stalls end first.
 	t.Cleanup(read.Wait)
+	var endStalls []func()
 	for _, stall := range stalls {
-		stall.begin(t)
+		endStalls = append(endStalls, stall.begin(t))
 	}
 	read.Go(func() { reader.shards.ReadParts(ctx, []*pb.ReadRequest{newPlayerRequest(coldPlayerCount - 1)}) })
-	var symptom error
+	getLatency := func() time.Duration {
+		for _, process := range c.processes {
+			require.False(t, process.cluster.GetView().Local.HasSlowTables, "reads avoid %s", process.name)
+		}
+		return time.Duration(reader.cluster.GetView().Local.TableReadLatency) * time.Microsecond
+	}
 	c.waitUntil(func() error {
-		report := reader.cluster.GetView().Local
-		if report.HasSlowTables {
-			symptom = errors.New("reads move to idle stores whose disks have the same stall")
-		} else if report.TableReadLatency < timing.CallTimeout.Microseconds() {
+		if getLatency() < timing.CallTimeout {
 			return errors.New("the read has not hung for timing.CallTimeout")
 		}
 		return nil
 	})
-	knownissue.ExpectFailure(t, "stall-of-all-disks", symptom)
+	for _, endStall := range endStalls {
+		endStall()
+	}
+	c.waitUntil(func() error {
+		if getLatency() >= timing.CallTimeout {
+			return errors.New("the read still counts as hung")
+		}
+		return nil
+	})
 }
 
 func TestHistoryFailsWhileLogReadsHang(t *testing.T) {

@@ -56,6 +56,7 @@ func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *cluste
 	b.router.AddToReport(report, now)
 	isWarming := b.shards.AddToReport(report, now)
 	b.cluster.AddLatencyToReport(report, now)
+	b.router.AddProbeToReport(report, now)
 	b.cluster.AddHealthToReport(report, layout, logProblem, isWarming)
 	return report
 }

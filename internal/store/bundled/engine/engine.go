@@ -110,6 +110,7 @@ type Engine struct {
 	parityMutex  sync.RWMutex
 	readFailures failureTracker
 	tableReads   readTimer
+	probe        tableProbe
 
 	cache          *rowcache.Cache
 	poolBytes      int64

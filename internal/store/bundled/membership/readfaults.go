@@ -48,7 +48,8 @@ func (f *readFaults) update(view *View, report *clusterpb.Report, now time.Time)
 		}
 		hasBetterPeer = hasBetterPeer || (peer.TopologyVersion == report.TopologyVersion &&
 			peer.UnreachableShardCount != nil && *peer.UnreachableShardCount < unreachableCount)
-		if !peer.HasSlowTables {
+		// A peer without a latency has not read or probed its disk, which may have the same stall.
+		if !peer.HasSlowTables && peer.TableReadLatency > 0 {
 			peerLatencies = append(peerLatencies, time.Duration(peer.TableReadLatency)*time.Microsecond)
 		}
 	}
@@ -56,6 +57,16 @@ func (f *readFaults) update(view *View, report *clusterpb.Report, now time.Time)
 		f.leaseBackoff.Start(now)
 	}
 	f.updateTables(report, peerLatencies, now)
+}
+
+// HasPeerWithSlowReads reports whether another process needs the table read latency of this one for a comparison.
+func (v *View) HasPeerWithSlowReads() bool {
+	for name, peer := range v.Reports {
+		if name != v.Local.GetName() && peer.TableReadLatency > slowTableMargin.Microseconds() {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *readFaults) updateTables(report *clusterpb.Report, peerLatencies []time.Duration, now time.Time) {

@@ -63,6 +63,10 @@ func TestStoreShedsWorkOnlyIfPeerReachesMoreShards(t *testing.T) {
 func TestTablesAreSlowOnlyRelativeToThoseOfPeers(t *testing.T) {
 	const slowLatency = 200 * time.Millisecond
 	f := newFaultTracker("a", "b", "c")
+	require.False(t, f.runFor(time.Second, slowLatency).HasSlowTables, "no peer has read a table")
+	for _, name := range []string{"b", "c"} {
+		f.GetView().Reports[name].TableReadLatency = 1
+	}
 	require.False(t, f.runFor(time.Minute, slowTableMargin/2).HasSlowTables)
 	require.True(t, f.runFor(time.Second, slowLatency).HasSlowTables)
 	require.True(t, f.runFor(timing.Cooldown/2, 0).HasSlowTables, "the reads have gone to other copies")

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -33,5 +34,14 @@ func (r *Router) AddToReport(report *clusterpb.Report, now time.Time) {
 	report.ReadLatency = m.mean
 	if data := r.config.Shards.GetStore(); data != nil {
 		report.TableReadLatency = data.GetEngine().MeasureTableReadLatency(now).Microseconds()
+	}
+}
+
+// AddProbeToReport gives a report without a table read latency that of a probe, if a peer needs one. Call it on every
+// tick, after report.HasSlowTables is set: one slow probe must not move reads away.
+func (r *Router) AddProbeToReport(report *clusterpb.Report, now time.Time) {
+	if data := r.config.Shards.GetStore(); data != nil {
+		latency := data.GetEngine().ProbeTableReads(now, r.config.Cluster.GetView().HasPeerWithSlowReads())
+		report.TableReadLatency = cmp.Or(report.TableReadLatency, latency.Microseconds())
 	}
 }
