@@ -100,3 +100,43 @@ func TestSyncOfTheManifestAndRenameWaitForSpace(t *testing.T) {
 		require.Equal(t, 10, countRows(openEngine(t, Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})})))
 	}
 }
+
+func TestSyncOfTheDirectoryWaitsForSpace(t *testing.T) {
+	var syncCount atomic.Int64
+	disk := &directorySyncFS{FS: vfs.NewMem(), injectError: func() error {
+		if syncCount.Add(1)%2 == 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}}
+	e := openEngine(t, Options{FS: disk})
+	applyWrites(t, e, makePuts(0, 10, 1)...)
+	require.Equal(t, 10, countRows(reopenEngine(t, e)))
+	require.Greater(t, syncCount.Load(), int64(2))
+}
+
+// directorySyncFS calls injectError before each sync of the engine's directory.
+type directorySyncFS struct {
+	vfs.FS
+	injectError func() error
+}
+
+type faultyDirectory struct {
+	vfs.File
+	injectError func() error
+}
+
+func (f *directorySyncFS) OpenDir(path string) (vfs.File, error) {
+	directory, err := f.FS.OpenDir(path)
+	if err != nil || path != "storage" {
+		return directory, err
+	}
+	return &faultyDirectory{File: directory, injectError: f.injectError}, nil
+}
+
+func (d *faultyDirectory) Sync() error {
+	if err := d.injectError(); err != nil {
+		return err
+	}
+	return d.File.Sync()
+}

@@ -111,6 +111,10 @@ func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
 		return length, fmt.Errorf("%w: file has %d bytes, expected at least %d", errPebbleCorruption, info.Size(), end)
 	}
 	readErrorCounter.Inc()
+	if !f.isRandom && f.engine.isOpen.Load() {
+		// Pebble would retry a failed compaction in a busy loop.
+		f.engine.sleep(timing.MaxRetryDelay)
+	}
 	if !errors.Is(err, syscall.EIO) {
 		// The cause is not wrapped, because Pebble takes io.EOF for the end of a file.
 		err = errors.New(err.Error())

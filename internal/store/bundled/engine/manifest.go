@@ -88,14 +88,35 @@ func (f *pacedFS) Remove(name string) error {
 	})
 }
 
-func (f *pacedFS) Rename(source, target string) error {
+// changeWithSpace is changeUnlessAbandoned, and repeats change while the disk is full.
+func (f *pacedFS) changeWithSpace(change func() error) error {
 	for {
-		// If pebble.Open failed at its rename, a compaction that it has started would panic.
-		if err := f.changeUnlessAbandoned(func() error { return f.FS.Rename(source, target) }); !f.waitForSpace(err) {
+		if err := f.changeUnlessAbandoned(change); !f.waitForSpace(err) {
 			return err
 		}
 	}
 }
+
+func (f *pacedFS) Rename(source, target string) error {
+	// If pebble.Open failed at its rename, a compaction that it has started would panic.
+	return f.changeWithSpace(func() error { return f.FS.Rename(source, target) })
+}
+
+func (f *pacedFS) OpenDir(name string) (vfs.File, error) {
+	directory, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return &metadataDirectory{File: directory, fs: f}, nil
+}
+
+// metadataDirectory has Pebble's marker files. Pebble panics if it cannot sync a new one.
+type metadataDirectory struct {
+	vfs.File
+	fs *pacedFS
+}
+
+func (d *metadataDirectory) Sync() error { return d.fs.changeWithSpace(d.File.Sync) }
 
 // createMetadataFile creates a manifest, a marker or another file that is not a table.
 func (f *pacedFS) createMetadataFile(name string, category vfs.DiskWriteCategory) (vfs.File, error) {

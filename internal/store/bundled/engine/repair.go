@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -117,16 +118,14 @@ func (e *Engine) configureRepair(options *pebble.Options) {
 	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { e.abortExcise(info.Details) }
 }
 
-// abortExcise ends the process if a read fails while a span is removed. Pebble reads each table that
+// abortExcise abandons the directory (manifest.go) if a read fails while a span is removed. Pebble reads each table that
 // crosses a bound of the span. Version 2.1 ignores an error there, and would drop the rest of the table.
 func (e *Engine) abortExcise(cause error) {
 	if e.isExcising.Load() {
-		abortProcess(fmt.Sprintf("storage: a table that was just verified cannot be read during a repair: %v", cause))
+		e.isAbandoned.Store(true)
+		e.options.Logger.Warn("abandoning a repair after a failed read", "error", cause)
 	}
 }
-
-// abortProcess is replaced in tests.
-var abortProcess = func(message string) { panic(message) }
 
 // createMissingTables creates an empty file for each missing one. Pebble reports an empty file as a
 // damaged table, but does not name the table if the file was missing when it opened.
@@ -231,7 +230,10 @@ func (r *spanRewrite) run(recordLoss LossRecorder) error {
 	e.isExcising.Store(true)
 	_, err = e.db.IngestAndExcise(e.lifetime, r.files.paths, nil, nil, span)
 	e.isExcising.Store(false)
-	if err != nil {
+	if e.isAbandoned.Load() {
+		// The caller repeats a repair that fails with EIO.
+		return txn.ErrUnavailable.Withf("a table that was just verified cannot be read during a repair: %w", syscall.EIO)
+	} else if err != nil {
 		return err
 	}
 	e.options.Logger.Warn("repaired storage", "directory", e.options.Dir,

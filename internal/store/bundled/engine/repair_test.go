@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -237,8 +239,7 @@ func newOverlappingTables(t *testing.T) (disk *vfs.MemFS, older, newer string) {
 // TestRepairNeverDropsATableThatCrossesItsSpan fails each read of that table in turn.
 func TestRepairNeverDropsATableThatCrossesItsSpan(t *testing.T) {
 	disk, older, newer := newOverlappingTables(t)
-	abortCount, original := 0, abortProcess
-	defer func() { abortProcess = original }()
+	abortCount := 0
 	for failingRead := int64(1); ; failingRead++ {
 		var readCount atomic.Int64
 		clone := disk.CrashClone(vfs.CrashCloneCfg{})
@@ -248,14 +249,15 @@ func TestRepairNeverDropsATableThatCrossesItsSpan(t *testing.T) {
 			}
 			return nil
 		}))
-		result := clone
-		abortProcess = func(string) { result, abortCount = clone.CrashClone(vfs.CrashCloneCfg{}), abortCount+1 }
 		keepMetadata := func(metadata []byte, _ Loss) ([]byte, error) { return metadata, nil }
 		options := Options{Dir: "storage", FS: faulty, Logger: discardLogger}
 		if err := Repair(t.Context(), options, newDamageError(newer, io.EOF), keepMetadata); err != nil {
 			require.ErrorIs(t, err, txn.ErrUnavailable)
+			if strings.Contains(err.Error(), "just verified") {
+				abortCount++
+			}
 		}
-		e := openEngine(t, Options{FS: result})
+		e := openEngine(t, Options{FS: clone})
 		require.Len(t, e.Read(&pb.ReadRequest{Scan: &pb.ScanRange{Limit: txn.MaxScanRows}}).Rows, 1000)
 		if readCount.Load() < failingRead {
 			break
@@ -324,6 +326,17 @@ func TestBlockThatStaysUnreadableIsRepaired(t *testing.T) {
 	require.NoError(t, e.Scrub(t.Context(), unlimitedRate))
 	require.Len(t, loss.Rows, 1)
 	require.Less(t, c.checkRepaired(t, e, loss), len(c.rows)/10)
+}
+
+func TestCompactionOfUnreadableBlockIsRepeatedSlowly(t *testing.T) {
+	const attemptCount = 3
+	c := newStoredContent(t)
+	e := openEngine(t, Options{FS: &badSectorFS{FS: c.disk, path: c.paths[0], offset: 50_000}})
+	start := time.Now()
+	for range attemptCount {
+		require.ErrorIs(t, e.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), syscall.EIO)
+	}
+	require.GreaterOrEqual(t, time.Since(start), attemptCount*timing.MaxRetryDelay)
 }
 
 // badSectorFS fails the reads of one byte of one file.
