@@ -27,8 +27,9 @@ import (
 
 const (
 	cacheListName = "cache-list-1"
-	// A page ends with the segment in which it reaches maxPageRows. A range without rows counts as one.
-	maxPageRows = 32 << 10
+	// A page ends with the segment in which it reaches maxPageRows or maxCachePageBytes. A range without rows counts as one.
+	maxPageRows       = 32 << 10
+	maxCachePageBytes = 1 << 20
 	// maxCacheListBytes limits what is read of the file.
 	maxCacheListBytes = 1 << 30
 	// cacheListPauseFactor keeps the saves of a large cache at 2% of one CPU.
@@ -88,7 +89,7 @@ func (e *Engine) ReadCachePage(keyRange txn.Range) (page, nextStart []byte, err 
 	defer e.users.Done()
 	var writer cachePageWriter
 	for start, end := keyRange.Start, rowcache.NormalizeEnd(keyRange.End); rowcache.IsBelow(start, end); {
-		if writer.rowCount >= maxPageRows {
+		if writer.rowCount >= maxPageRows || len(writer.page) >= maxCachePageBytes {
 			return writer.page, bytes.Clone(start), nil
 		}
 		start = e.rows.ListCachedRanges(start, end, writer.addRange)

@@ -40,7 +40,7 @@ func (t *Table) ListCachedRanges(start, end []byte, visit func(*CachedRange)) []
 			if !isInRange {
 				current.Start = start
 			} else if !isRowCached {
-				startBuffer = append(append(startBuffer[:0], r.getKey()...), 0)
+				startBuffer = appendBoundAfter(startBuffer[:0], r.getKey())
 				current.Start = startBuffer
 			}
 		}
@@ -49,7 +49,7 @@ func (t *Table) ListCachedRanges(start, end []byte, visit func(*CachedRange)) []
 		}
 		current.IsAccessed = current.IsAccessed || r.isAccessed()
 		if isOpen && !isGapCached {
-			endBuffer = append(append(endBuffer[:0], r.getKey()...), 0)
+			endBuffer = appendBoundAfter(endBuffer[:0], r.getKey())
 			current.End, isOpen = endBuffer, false
 			visit(&current)
 		}
@@ -59,6 +59,14 @@ func (t *Table) ListCachedRanges(start, end []byte, visit func(*CachedRange)) []
 		visit(&current)
 	}
 	return end
+}
+
+// appendBoundAfter appends a valid bound between rowKey and the keys above it. A row of MaxBoundBytes is a bound itself.
+func appendBoundAfter(buffer, rowKey []byte) []byte {
+	if buffer = append(buffer, rowKey...); len(rowKey) < MaxBoundBytes {
+		return append(buffer, 0)
+	}
+	return buffer
 }
 
 // IsCached reports whether key is cached, as present or absent.
