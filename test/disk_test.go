@@ -225,16 +225,13 @@ func TestDeletesFreeDisksThatKeysHaveFilled(t *testing.T) {
 					return commitMutations(ctx, db, deletes...)
 				}))
 			}
-			minFreedCount := rowCount * test.deletedPercent * 3 / 4 / 100
+			maxBytes := rowCount * fillValueBytes * (100 - test.deletedPercent*3/4) / 100
 			for _, store := range cluster.Stores {
-				require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
-					byteCount, maxBytes := measureTables(store), (rowCount-minFreedCount)*fillValueBytes
-					if byteCount <= maxBytes {
-						return nil
+				require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+					if byteCount := measureTables(store); byteCount > maxBytes {
+						return fmt.Errorf("%s has %d bytes of tables, expected %d", store.Name, byteCount, maxBytes)
 					}
-					// The end of an earlier compaction may have freed a little, and only a full disk needs the next.
-					rowCount, _ = putFillRows(ctx, db, rowCount)
-					return fmt.Errorf("%s has %d bytes of tables, expected %d", store.Name, byteCount, maxBytes)
+					return nil
 				}))
 			}
 			require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))

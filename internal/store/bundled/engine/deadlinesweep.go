@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
@@ -47,6 +49,7 @@ func (e *Engine) runDeadlineSweeps() {
 }
 
 func (e *Engine) sweepDeadlines() error {
+	minIndexBytes := uint64(math.MaxUint64)
 	for start, _ := deadlineKeyspace.getBounds(); e.lifetime.Err() == nil; {
 		startTime, factor := time.Now(), time.Duration(sweepPauseFactor)
 		entries, err := e.readDeadlineChunk(start)
@@ -56,7 +59,7 @@ func (e *Engine) sweepDeadlines() error {
 		start = rowcache.GetSuccessor(entries[len(entries)-1])
 		isDue, err := e.isRewriteDue(entries)
 		if isDue {
-			factor = pauseFactor
+			factor, minIndexBytes = pauseFactor, e.waitForIndexCompaction(minIndexBytes)
 			start, err = e.rewriteDeadlines(keySpan{start: entries[0], end: start})
 		}
 		if err != nil {
@@ -67,6 +70,21 @@ func (e *Engine) sweepDeadlines() error {
 		}
 	}
 	return nil
+}
+
+// waitForIndexCompaction waits on a full disk while the index is a table larger than minIndexBytes, its least size during
+// the sweep, which it updates. A rewrite frees nothing before its compaction, which needs the reserve too.
+func (e *Engine) waitForIndexCompaction(minIndexBytes uint64) uint64 {
+	for start := time.Now(); e.isSpaceLow() && e.lifetime.Err() == nil; e.sleep(timing.MaintenanceInterval) {
+		indexBytes, err := e.estimateSpanBytes(deadlineKeyspace.getBounds())
+		if minIndexBytes = min(minIndexBytes, indexBytes); err != nil || time.Since(start) > timing.Cooldown {
+			// New entries may have enlarged the index.
+			break
+		} else if indexBytes-minIndexBytes < e.options.getTableBytes() {
+			return minIndexBytes
+		}
+	}
+	return math.MaxUint64
 }
 
 // readDeadlineChunk returns the Pebble keys of the chunk at start, or none if it is too small for a rewrite.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -41,11 +42,17 @@ type garbageCompactor struct {
 	engine *Engine
 	// isDue is set by each poll, and stays set while there is something to compact.
 	isDue bool
+	// lowSpaceTime is when the disk was last seen full. The little space that ends that state does not last, so the
+	// remaining garbage is compacted for timing.Cooldown too.
+	lowSpaceTime time.Time
 	// spanBytes caches the bytes in the key range of each table with garbage, which take reads to estimate.
 	spanBytes map[pebble.TableNum]uint64
 }
 
 func (g *garbageCompactor) compactIfDue(sample *pebble.Metrics) error {
+	if g.engine.isSpaceLow() {
+		g.lowSpaceTime = time.Now()
+	}
 	if !g.isDue || sample.Compact.NumInProgress > 0 {
 		return nil
 	}
@@ -89,7 +96,7 @@ func (g *garbageCompactor) findSpan(snapshotSeqNum pebble.SeqNum) (_ keySpan, is
 	}
 	tables, minPercent := slices.Concat(levels[:len(levels)-1]...), uint64(minIdleGarbagePercent)
 	var lastLevel []pebble.SSTableInfo
-	if e.isSpaceLow() {
+	if time.Since(g.lowSpaceTime) < timing.Cooldown {
 		minPercent, lastLevel = minFullGarbagePercent, levels[len(levels)-1]
 	} else if e.history.getCheckpointAge() > 0 {
 		minPercent = minGarbagePercent
