@@ -1,7 +1,6 @@
 package bundled
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -23,20 +22,43 @@ import (
 // knownIssueTimeout limits a wait that is expected not to end.
 const knownIssueTimeout = 10 * time.Second
 
-func TestKnownIssueBlockLostOnAllCopiesAffectsOtherWork(t *testing.T) {
-	t.Parallel()
-	const issueID = "lost-block-affects-other-work"
-	c := startCluster(t, withConfig(defaultLayout, useFrequentScrubs))
-	w := c.startWorkload()
+// startWithLostBlock returns a cluster whose copies have all lost the same block.
+func startWithLostBlock(t *testing.T) (c *testCluster, w *workload, loss *clusterpb.Loss) {
+	c = startCluster(t, withConfig(defaultLayout, useFrequentScrubs))
+	w = c.startWorkload()
 	w.writeMarkedRows()
 	c.restartAll(func(process *testProcess) { require.Positive(t, damageRow(t, process, 700)) })
-	var loss *clusterpb.Loss
 	c.waitForEach(func(process *testProcess) error {
 		if loss = process.cluster.GetView().Local.GetLoss(); loss == nil {
 			return fmt.Errorf("%s has not finished its repair", process.name)
 		}
 		return nil
 	})
+	return c, w, loss
+}
+
+func TestStoreIsReplacedAlthoughAllCopiesHaveLostABlock(t *testing.T) {
+	t.Parallel()
+	c, w, _ := startWithLostBlock(t)
+	w.applyBatches(1)
+	joiner := c.addProcess()
+	c.start(joiner)
+	version, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{
+		AddAddresses: []string{joiner.config.Address}, RemoveNames: []string{c.processes[2].name},
+	})
+	require.NoError(t, err)
+	require.NoError(t, c.operator.WaitUntilSettled(c.newContext(), version, func(topology.Progress) {}))
+	read := func(index int) *pb.ReadResult {
+		return joiner.shards.ReadParts(c.newContext(), []*pb.ReadRequest{storetest.NewKeyRequest(getMarkedKey(index))})[0]
+	}
+	require.Contains(t, string(read(0).Values), string(getMarkedValue(0)))
+	require.ErrorIs(t, wire.DecodeError(read(700).Error), engine.ErrCorrupt)
+}
+
+func TestKnownIssueBlockLostOnAllCopiesAffectsOtherWork(t *testing.T) {
+	t.Parallel()
+	const issueID = "lost-block-affects-other-work"
+	c, w, loss := startWithLostBlock(t)
 	newKey := string(loss.Rows[0].Start) + "/new"
 	w.Backends = c.getBackends()
 	w.Apply(w.NewWinner(storetest.Put(newKey, "value")))
@@ -59,18 +81,6 @@ func TestKnownIssueBlockLostOnAllCopiesAffectsOtherWork(t *testing.T) {
 		})
 		knownissue.ExpectFailure(t, issueID, symptom)
 	}
-
-	joiner := c.addProcess()
-	c.start(joiner)
-	version, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{
-		AddAddresses: []string{joiner.config.Address}, RemoveNames: []string{c.processes[2].name},
-	})
-	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), knownIssueTimeout)
-	defer cancel()
-	err = c.operator.WaitUntilSettled(ctx, version, func(topology.Progress) {})
-	require.True(t, err == nil || ctx.Err() != nil, "%v", err)
-	knownissue.ExpectFailure(t, issueID, err)
 }
 
 // removePositionTables restarts a single store with only the table that has the marked rows.

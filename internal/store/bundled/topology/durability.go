@@ -94,14 +94,19 @@ func exceedsRanges(ranges, others []*clusterpb.KeyRange, bounds txn.Range) bool 
 	})
 }
 
-// HasIntactCopy reports whether the sender of report, which may be nil, has a copy of shard and no disk damage.
-func HasIntactCopy(report *clusterpb.Report, shard *clusterpb.Shard) bool {
-	return FindExtent(report.GetExtents(), shard.Extent) != nil && report.Loss == nil
+// canReplaceLeavingCopies reports whether the process with name has a copy of shard that has no disk damage, or that has
+// lost only what every leaving copy has lost too.
+func canReplaceLeavingCopies(shard *clusterpb.Shard, name string, reports map[string]*clusterpb.Report) bool {
+	hasCopy := func(holder string) bool { return FindExtent(reports[holder].GetExtents(), shard.Extent) != nil }
+	loss, leaving := reports[name].GetLoss(), shard.Placement.Leaving
+	return hasCopy(name) && (loss == nil || !slices.ContainsFunc(leaving, func(other string) bool {
+		return !hasCopy(other) || reports[other].Loss == nil || exceedsLoss(loss, reports[other].Loss, shard.Extent)
+	}))
 }
 
 func areMembersComplete(shard *clusterpb.Shard, reports map[string]*clusterpb.Report) bool {
 	return !slices.ContainsFunc(shard.Placement.Members, func(name string) bool {
-		return !HasIntactCopy(reports[name], shard)
+		return !canReplaceLeavingCopies(shard, name, reports)
 	})
 }
 

@@ -240,7 +240,7 @@ func PlanProgress(
 	}
 	for _, shard := range topology.Shards {
 		isIncomplete := func(name string) bool {
-			return reports[name].GetTopologyVersion() != topology.Version || !HasIntactCopy(reports[name], shard)
+			return reports[name].GetTopologyVersion() != topology.Version || !canReplaceLeavingCopies(shard, name, reports)
 		}
 		hasOldestSnapshot := func(name string) bool {
 			return FindExtent(reports[name].Extents, shard.Extent).FromVersion <= oldestVersion
