@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/codec"
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
@@ -131,4 +132,16 @@ func TestClosedPartitionMakesEarlierReleasesRefuseTheDirectory(t *testing.T) {
 	require.False(t, process.directory.LacksIdentity())
 	w.applyUntil(process.CheckReady)
 	require.NoError(t, checkFenced(process))
+}
+
+// The third release reads the identity file as the second does.
+func TestKnownIssueRollbackToThirdReleaseNeedsRename(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, shardedLayout)
+	c.startWorkload().change(&clusterpb.ChangeRequest{PartitionCount: 1})
+	var symptom error
+	if checkFenced(c.processes[0]) == nil {
+		symptom = errors.New("the third release refuses the identity file")
+	}
+	knownissue.ExpectFailure(t, "rollback-needs-rename", symptom)
 }

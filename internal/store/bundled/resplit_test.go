@@ -314,7 +314,9 @@ func (c *testCluster) requireFirstShardUnserved() {
 		seen := map[**clusterpb.ReplayReport]bool{}
 		c.waitUntil(func() error {
 			require.Nil(c.t, topology.FindExtent(process.shards.GetStore().GetExtents(), first), process.name)
-			if replays := process.cluster.GetView().Local.Replays; len(replays) > 0 && replays[0].Digest != nil {
+			replays := process.cluster.GetView().Local.Replays
+			require.NotEmpty(c.t, replays, "%s has stopped comparing", process.name)
+			if replays[0].Digest != nil {
 				seen[&replays[0]] = true
 			}
 			if len(seen) < 5 {

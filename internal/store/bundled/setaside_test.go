@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
@@ -57,10 +58,27 @@ func TestStorageThatCannotBeSetAsideSkipsNoBatch(t *testing.T) {
 	w.checkAll()
 }
 
-// TestStaleStorageIsReplacedOnceItsDirectoryIsMoved follows "A store has stale rows" in docs/failures.md.
-func TestStaleStorageIsReplacedOnceItsDirectoryIsMoved(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, defaultLayout)
+// restartWithChange calls change for each of processes while all of them are stopped.
+func (c *testCluster) restartWithChange(processes []*testProcess, change func(*Config)) {
+	for _, process := range processes {
+		c.stop(process)
+		change(&process.config)
+	}
+	for _, process := range processes {
+		c.start(process)
+	}
+	c.waitUntilSettled(1)
+}
+
+func readStoredGold(process *testProcess) string {
+	request := &pb.ReadRequest{Scan: &pb.ScanRange{Start: []byte("gold"), Limit: 1}}
+	return string(process.shards.GetStore().GetEngine().Read(request).Rows[0].Value)
+}
+
+// startWithStaleCopies returns a cluster in which all processes but the first have skipped a write of the key "gold",
+// as earlier releases could.
+func startWithStaleCopies(t *testing.T, shape clusterShape) (*testCluster, *workload) {
+	c := startCluster(t, shape)
 	w, stale := c.startWorkload(), c.processes[1:]
 	w.Apply(w.NewWinner(storetest.Put("gold", "old")))
 	for _, process := range stale {
@@ -68,17 +86,7 @@ func TestStaleStorageIsReplacedOnceItsDirectoryIsMoved(t *testing.T) {
 		require.NoError(t, process.Checkpoint(c.newContext()))
 	}
 	w.Apply(w.NewWinner(storetest.Put("gold", "new")))
-	restartStale := func(change func(*Config)) {
-		for _, process := range stale {
-			c.stop(process)
-			change(&process.config)
-		}
-		for _, process := range stale {
-			c.start(process)
-		}
-		c.waitUntilSettled(1)
-	}
-	restartStale(func(config *Config) {
+	c.restartWithChange(stale, func(config *Config) {
 		storage, err := engine.Open(engine.Options{Dir: getStoragePath(config), FS: config.FS})
 		require.NoError(t, err)
 		position := storage.GetApplied()
@@ -87,10 +95,30 @@ func TestStaleStorageIsReplacedOnceItsDirectoryIsMoved(t *testing.T) {
 		_, err = storage.Checkpoint(c.newContext())
 		require.NoError(t, errors.Join(err, storage.Close()))
 	})
-	result := stale[0].shards.GetStore().GetEngine().Read(
-		&pb.ReadRequest{Scan: &pb.ScanRange{Start: []byte("gold"), Limit: 1}})
-	require.Equal(t, "old", string(result.Rows[0].Value))
+	return c, w
+}
 
-	restartStale(func(config *Config) { require.NoError(t, config.FS.Rename(getStoragePath(config), "stale")) })
+// TestStaleStorageIsReplacedOnceItsDirectoryIsMoved follows "A store has stale rows" in docs/failures.md.
+func TestStaleStorageIsReplacedOnceItsDirectoryIsMoved(t *testing.T) {
+	t.Parallel()
+	c, w := startWithStaleCopies(t, defaultLayout)
+	require.Equal(t, "old", readStoredGold(c.processes[1]))
+	c.restartWithChange(c.processes[1:], func(config *Config) {
+		require.NoError(t, config.FS.Rename(getStoragePath(config), "stale"))
+	})
 	w.checkAll()
+}
+
+func TestKnownIssueStaleCopyOfEarlierReleaseIsImported(t *testing.T) {
+	t.Parallel()
+	c, w := startWithStaleCopies(t, withConfig(defaultLayout, useLogUntilDurable))
+	w.Backends = c.getBackends()
+	w.writeMarkedRows()
+	c.restartWithChange(c.processes[:1], func(*Config) { c.removeStorage(c.processes[0]) })
+	var symptom error
+	if value := readStoredGold(c.processes[0]); value != "new" {
+		require.Equal(t, "old", value)
+		symptom = errors.New("the new copy has a stale row")
+	}
+	knownissue.ExpectFailure(t, "stale-copy-is-imported", symptom)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -64,6 +65,23 @@ func TestTruncationIsNotFinalWhileHolderIsUnreachable(t *testing.T) {
 	_, outcomes, err := w.ReadChanges(reader, 0)
 	require.NoError(t, err)
 	require.Len(t, outcomes, len(w.Records))
+}
+
+func TestKnownIssueTruncationWaitsForStoreThatIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withConfig(defaultLayout, func(config *Config) {
+		useLogUntilDurable(config)
+		config.RebuildDelay = time.Hour
+	}))
+	w := c.startWorkload()
+	w.writeMarkedRows()
+	c.stop(c.processes[2])
+	var symptom error
+	if err := w.followHistory(c.processes[0]); !errors.Is(err, txn.ErrTruncated) {
+		require.ErrorIs(t, err, store.ErrHistoryStalled)
+		symptom = err
+	}
+	knownissue.ExpectFailure(t, "truncation-waits-for-store", symptom)
 }
 
 func TestTruncationIsFinalOnceHolderIsLost(t *testing.T) {

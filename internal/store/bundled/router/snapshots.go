@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -128,13 +129,21 @@ func (r *Router) broadcastSnapshotRequest(
 // readLongSnapshots sets the elements of results whose requests name a long snapshot.
 func (r *Router) readLongSnapshots(ctx context.Context, requests []*pb.ReadRequest, results []*pb.ReadResult) {
 	for index, request := range requests {
-		if request.SnapshotId == 0 {
+		if request.SnapshotId == 0 || results[index] != nil {
 			continue
 		}
-		r.readShards(ctx, r.table.Load().includeFormerCopies(), requests[index:index+1], results[index:index+1],
-			partition.Head{})
+		table := r.table.Load().includeFormerCopies()
+		renewal := &pb.SnapshotRequest{Kind: pb.SnapshotRequest_KIND_RENEW, Id: request.SnapshotId}
+		r.readShards(ctx, table, requests[index:index+1], results[index:index+1], partition.Head{})
+		if isExpired(results[index]) || results[index].Error.GetReason() == txn.ErrUnavailable.Reason {
+			// After a merge, no pin may have all of a shard.
+			pins, _ := r.broadcastSnapshotRequest(ctx, renewal)
+			if divided := table.divideShards(slices.Concat(pins...)); len(divided.shards) > len(table.shards) {
+				results[index] = nil
+				r.readShards(ctx, divided, requests[index:index+1], results[index:index+1], partition.Head{})
+			}
+		}
 		if results[index].Error == nil && r.renewals.claimRenewal(request.SnapshotId, shard.SnapshotRenewalInterval) {
-			renewal := &pb.SnapshotRequest{Kind: pb.SnapshotRequest_KIND_RENEW, Id: request.SnapshotId}
 			go func() { _, _ = r.broadcastSnapshotRequest(context.WithoutCancel(ctx), renewal) }()
 		}
 	}
@@ -156,4 +165,34 @@ func (r *routingTable) includeFormerCopies() *routingTable {
 		extended.copies[index] = copies
 	}
 	return &extended
+}
+
+// divideShards returns a table whose shards also end at the bounds of pinned. The last part of a shard has its slots.
+func (r *routingTable) divideShards(pinned []*clusterpb.Extent) *routingTable {
+	if r.Topology == nil {
+		return r
+	}
+	var bounds [][]byte
+	for _, extent := range pinned {
+		bounds = append(bounds, extent.Start, extent.End)
+	}
+	slices.SortFunc(bounds, bytes.Compare)
+	divided, view := *r, *r.View
+	view.Topology = r.Topology.CloneVT()
+	divided.View, view.Topology.Shards, divided.shards, divided.copies, divided.isBehind = &view, nil, nil, nil, nil
+	for index, assignment := range r.Topology.Shards {
+		addPart := func(part *clusterpb.Extent) {
+			view.Topology.Shards = append(view.Topology.Shards, &clusterpb.Shard{Extent: part, Placement: assignment.Placement})
+			divided.shards, divided.copies = append(divided.shards, part), append(divided.copies, r.copies[index])
+		}
+		rest := assignment.Extent.CloneVT()
+		for _, bound := range bounds {
+			if !bytes.Equal(bound, rest.Start) && topology.GetRange(rest).Contains(bound) {
+				addPart(&clusterpb.Extent{Start: rest.Start, End: bound, SlotStart: rest.SlotStart, SlotEnd: rest.SlotStart})
+				rest.Start = bound
+			}
+		}
+		addPart(rest)
+	}
+	return &divided
 }

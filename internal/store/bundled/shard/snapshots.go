@@ -218,6 +218,8 @@ func (m *Manager) ServeSnapshot(conn *wire.Conn, frame wire.Frame) (err error) {
 		reply.Extents, err = data.createPin(request.Id, request.Sequence)
 	} else if request.Kind == pb.SnapshotRequest_KIND_RELEASE && p != nil {
 		p.release()
+	} else if p != nil {
+		reply.Extents = p.copies.served
 	}
 	if err == nil {
 		conn.Send(wire.Frame{Type: wire.TypeReply}, reply)
@@ -225,7 +227,7 @@ func (m *Manager) ServeSnapshot(conn *wire.Conn, frame wire.Frame) (err error) {
 	return err
 }
 
-// SendSnapshotRequest sends request to the process at address, and returns the extents that a new pin has.
+// SendSnapshotRequest sends request to the process at address, and returns the extents that a new or renewed pin has.
 func (c *ExportClient) SendSnapshotRequest(
 	ctx context.Context, address string, request *pb.SnapshotRequest,
 ) ([]*clusterpb.Extent, error) {
