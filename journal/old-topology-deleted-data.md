@@ -20,4 +20,4 @@ b5e2587 cannot be changed, and refuses only another format version. So the ident
 
 **Tests.** `TestStoreWithoutIdentityDeletesNothingForAnOldTopology`, `TestClosedPartitionMakesEarlierReleasesRefuseTheDirectory` and `TestPreviousReleaseRefusesFinalizedDataDirectory`.
 
-**Cost.** The format version, and that rename.
+**Cost.** The format version, and that rename (`TestKnownIssueRollbackToThirdReleaseNeedsRename`).

@@ -98,3 +98,9 @@ meanwhile: they can shorten no log, and each one passes the snapshots that a mem
 
 The first member to serve the shard at first withdrew its digest. A slower member with the same rows then missed the agreement and imported
 the shard. Now the digest stays until no other member compares.
+
+## An ID in the lost shard
+
+`TestShardLostByVersion4IsRecovered` chooses the ID of its write under b5e2587. With a random ID it failed in 2 of the first 3 runs, before
+this release had started, because b5e2587 then commits nothing more. The test now also leaves such an ID to b5e2587, and requires
+its outcome after the upgrade.

@@ -31,8 +31,8 @@ holds no copy, instead of serving lost keys as absent.
 - **Pebble 2.1.7 ignores read errors in an excise.** It seeks in each table that crosses a bound of the
   span, takes a failed seek for the end of the table, and drops the rest. The randomized test found a
   stale value outside the lost ranges in about one run of eight. The repair now verifies those tables
-  first and extends the span over damaged ones. If a read still fails during the excise, the process
-  panics before the manifest changes.
+  first and extends the span over damaged ones. If a read still fails during the excise, the repair
+  is abandoned before the manifest changes.
 - Probing for the end of a damaged range with seeks is too slow, because each failed read makes Pebble
   search for a flipped bit. The repair reads the table's index, and doubles its step while nothing is
   readable.

@@ -13,6 +13,7 @@ Found by an independent model-run test of disk and link faults.
 - No exception for a lost holder: with one store of three dead, an archiver behind the log would archive nothing until an operator acted.
 - The same rule for each probe of `FindSequence`: a watch of a retained version would wait while any store is down, because the bisection also probes truncated batches. Only the final result needs confirmation.
 - The same rule for the sequencer's streams. A sequencer that gets the error starts again from the committed state and loses nothing, so waiting would only stop commits.
+- A final answer from a majority of the holders, or for a position that is older than the retention: the absent store may still have it, and an archiver would get a permanent gap. `TestKnownIssueTruncationWaitsForStoreThatIsDown` shows the wait.
 
 **Tests.** `TestTruncationIsNotFinalWhileHolderIsUnreachable`, `TestTruncationIsFinalOnceHolderIsLost`, `TestWatchLeavesStoreThatCannotReadTheLog`.
 
