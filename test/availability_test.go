@@ -187,7 +187,7 @@ func TestRecoverFromOneIntactDisk(t *testing.T) {
 		findRemedy(t, cluster, leader, "empty directories")...)
 	require.NoError(t, err)
 	cluster.VersionJump.To = read(t, cluster.Clients[0], "key").Version
-	require.Greater(t, cluster.VersionJump.To, cluster.VersionJump.From)
+	require.Greater(t, cluster.VersionJump.To, cluster.VersionJump.From+1<<52)
 	require.NoError(t, cluster.WaitForRecovery(t.Context()))
 	checkHistory(t, cluster, withFaults)
 }

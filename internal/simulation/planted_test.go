@@ -96,7 +96,8 @@ var plantedBugs = []plantedBug{
 		original:    "if membership.Index > merged[0].Index && !slices",
 		replacement: "if false && !slices",
 		layout:      "three", faults: "rollback-after-promotion",
-		expected: lostCommit + `|committed entry \d+ is missing|storage: batch \d+ with version \d+ is applied, but`,
+		expected: lostCommit + `|committed entry \d+ is missing|` +
+			`storage: batch \d+ with version \d+ is applied, but the commit log does not continue it`,
 	},
 	{
 		name: "no-demotion", directory: "internal/store",

@@ -353,6 +353,9 @@ func (c *checker) checkOperation(operation *Operation) {
 		c.reportViolation(RuleValidRequest, "error %q: %v", operation.ErrorText, operation)
 	}
 	version := getObservedVersion(operation)
+	if jump := c.options.VersionJump; jump.From < version && version < jump.To {
+		c.reportViolation(RuleGapFree, "version %d was observed, but is within the jump %v: %v", version, jump, operation)
+	}
 	if !c.isReplayed(version) {
 		if c.report.ViolationCounts[RuleGapFree] == 0 {
 			c.reportViolation(RuleGapFree, "version %d was observed, but the last commit has version %d: %v", version,

@@ -160,6 +160,7 @@ func checkRepaired(t *testing.T, process *testProcess) error {
 func TestCopiesThatAreAllDamagedInDifferentBlocksLoseNothing(t *testing.T) {
 	runOnBothLayouts(t, useFrequentScrubs, func(t *testing.T, c *testCluster, w *workload) {
 		ids := w.writeMarkedRows()
+		w.restartWithShortLog()
 		slices.SortFunc(ids, func(a, b txn.ID) int { return bytes.Compare(a[:], b[:]) })
 		for _, process := range c.processes {
 			c.stop(process)
@@ -226,6 +227,7 @@ func TestScrubFindsDamageThatNothingReads(t *testing.T) {
 	c := startCluster(t, withConfig(defaultLayout, useFrequentScrubs))
 	w, damaged := c.startWorkload(), c.processes[0]
 	ids := w.writeMarkedRows()
+	w.restartWithShortLog()
 	c.stop(damaged)
 	// The cache is loaded with rows only.
 	marker := w.Records[ids[markedRowCount/2]][20:28]
@@ -263,6 +265,7 @@ func TestBlockThatEveryCopyHasLostFailsOnlyItsOwnReads(t *testing.T) {
 	c := startCluster(t, withConfig(defaultLayout, useFrequentScrubs))
 	w := c.startWorkload()
 	w.writeMarkedRows()
+	w.restartWithShortLog()
 	for _, process := range c.processes {
 		c.stop(process)
 	}

@@ -40,6 +40,14 @@ func newPrimaryConfig(servers *pgcluster.Cluster) Config {
 	return config
 }
 
+// createSchemaOnPrimary returns a config that lists all hosts, for a schema that was created through the primary alone.
+func createSchemaOnPrimary(t *testing.T, servers *pgcluster.Cluster) Config {
+	config := newPrimaryConfig(servers)
+	require.NoError(t, openGateway(t, config, "gateway-1").Close())
+	config.URL = servers.GetURL()
+	return config
+}
+
 func setStandbyNames(t *testing.T, server *pgcluster.Server, names string) {
 	require.NoError(t, server.SetSetting(t.Context(), standbySetting, names))
 	waitForCondition(t, server, fmt.Sprintf("SELECT current_setting('%s') = '%s'", standbySetting, names))
@@ -79,7 +87,9 @@ func TestAsynchronousStandbyAttachedLaterIsRefused(t *testing.T) {
 			t.Parallel()
 			servers := startWithoutStandbys(t)
 			primary, standby, config := servers.GetPrimary(), servers.GetStandbys()[0], newPrimaryConfig(servers)
-			if !isPrivileged {
+			if isPrivileged {
+				config = createSchemaOnPrimary(t, servers)
+			} else {
 				config = createRole(t, primary, config)
 			}
 			d := storetest.NewDriver(t, openGateways(t, config, 1))
@@ -112,7 +122,7 @@ func TestCommitThatDidNotWaitIsNotConfirmed(t *testing.T) {
 	t.Parallel()
 	servers := startWithoutStandbys(t)
 	primary := servers.GetPrimary()
-	d := storetest.NewDriver(t, openGateways(t, newPrimaryConfig(servers), 1))
+	d := storetest.NewDriver(t, openGateways(t, createSchemaOnPrimary(t, servers), 1))
 	var pid int
 	const query = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
 	require.NoError(t, primary.Query(t.Context(), query, &pid))
@@ -132,7 +142,7 @@ func TestLogicalSubscriberConfirmsNothing(t *testing.T) {
 	t.Parallel()
 	servers := startWithoutStandbys(t, "wal_level=logical")
 	primary := servers.GetPrimary()
-	d := storetest.NewDriver(t, openGateways(t, newPrimaryConfig(servers), 1))
+	d := storetest.NewDriver(t, openGateways(t, createSchemaOnPrimary(t, servers), 1))
 	execute(t, primary, "CREATE PUBLICATION everything FOR ALL TABLES")
 	execute(t, primary, "SELECT pg_create_logical_replication_slot('subscriber', 'pgoutput')")
 	subscriber := newProgram(t, primary, "pg_recvlogical", "--slot=subscriber", "--start", "--fsync-interval=1",
@@ -153,7 +163,7 @@ func TestWALArchiverConfirmsNothing(t *testing.T) {
 	t.Parallel()
 	servers := startWithoutStandbys(t)
 	primary, standby := servers.GetPrimary(), servers.GetStandbys()[0]
-	d := storetest.NewDriver(t, openGateways(t, newPrimaryConfig(servers), 1))
+	d := storetest.NewDriver(t, openGateways(t, createSchemaOnPrimary(t, servers), 1))
 	receiver := newProgram(t, primary, "pg_receivewal", "--directory", t.TempDir(), "--synchronous")
 	receiver.Env = append(receiver.Environ(), "PGAPPNAME=receiver")
 	require.NoError(t, receiver.Start())
