@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net"
@@ -172,16 +173,43 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 		slog.Info("store is listening", "name", *name, "address", settings.address, "backend", *backendName, "version",
 			buildinfo.GetVersion())
 		stopAdmin, err := app.startAdmin(adminFlags, backend.CheckReady)
-		if err == nil {
-			err = storeprocess.Serve(command.Context(), storeprocess.Config{
+		if err != nil {
+			return errors.Join(err, backend.Close())
+		}
+		ctx, cancel := context.WithCancel(command.Context())
+		defer cancel()
+		return runWithShutdownTimeout(ctx, func() error {
+			err := storeprocess.Serve(ctx, storeprocess.Config{
 				Endpoint: settings.endpoint, Listener: listener, Address: settings.address, Backend: backend,
 				SequencerPriority: settings.sequencerPriority, SequencerMemoryBytes: settings.sequencerBudget.MemoryBytes,
 			})
+			cancel()
 			stopAdmin()
-		}
-		return errors.Join(err, backend.Close())
+			return errors.Join(err, backend.Close())
+		})
 	}
 	return command
+}
+
+// storeShutdownTimeout exceeds the sum of the timeouts of a shutdown, and is below the 120 s that the docs allow it.
+const storeShutdownTimeout = 110 * time.Second
+
+// runWithShutdownTimeout abandons run storeShutdownTimeout after ctx has ended. Closing storage waits for its reads,
+// which a faulty disk may never answer.
+func runWithShutdownTimeout(ctx context.Context, run func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- run() }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(storeShutdownTimeout):
+		return fmt.Errorf("the store did not shut down within %s; its disk or database may not respond", storeShutdownTimeout)
+	}
 }
 
 // setNiceAfterCatchUp keeps the replay of a store, which uses many cores, below the stores that serve on its machine.
