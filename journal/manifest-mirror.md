@@ -8,7 +8,7 @@
 
 Rebuilding a manifest from the tables was rejected, because an ingested table does not contain its sequence number.
 
-**Without an intact mirror,** as at the first start after an upgrade, Pebble still deleted those tables. Storage now reports any bytes after the last readable record as damage. The repair sets the tables aside, and only then lets Pebble continue from that record. Refusing the manifest for good was rejected: the same bytes follow from a power loss, and a single store can recover from that record and its log. `TestDamagedManifestWithoutMirrorDeletesNoTable` and `TestTablesOfDamagedManifestAreKeptUntilTheyAreReplaced` cover it. A power loss that tears both files now counts as a repair.
+**Without an intact mirror,** as at the first start after an upgrade, Pebble still deleted those tables. Storage now reports any bytes after the last readable record as damage. The repair sets the tables aside, and only then lets Pebble continue from that record. Refusing the manifest for good was rejected: the same bytes follow from a power loss, and a single store can recover from that record and its log. `TestDamagedManifestWithoutMirrorDeletesNoTable` and `TestTablesOfDamagedManifestAreKeptUntilTheyAreReplaced` cover it. A power loss that tears both files now counts as a repair. An independent model-run test of that fix found that a full disk turned this repair into a rebuild of intact storage. It now waits for space (`TestIncompleteManifestOnAFullDiskWaitsForSpace`).
 
 **Limits.** A manifest without a mirror that is cut exactly between two records looks intact. A store still sets everything aside if Pebble's marker or options file is damaged. If that happens to every copy of a shard, it must be restored from a backup.
 

@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
@@ -58,17 +61,9 @@ func TestDamagedStorageIsKeptUntilItsReplacementIsDurable(t *testing.T) {
 	w.checkAll()
 }
 
-// Pebble takes a damaged last record for an interrupted write, and deletes the tables that it adds.
-func TestTablesOfDamagedManifestAreKeptUntilTheyAreReplaced(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, defaultLayout)
-	w, damaged := c.startWorkload(), c.processes[0]
-	w.applyBatches(5)
-	w.checkpointAll()
-	for _, process := range c.processes {
-		c.stop(process)
-	}
-	var tables []string
+// damageManifests changes the last record of each manifest of a stopped process, removes the mirrors, and returns the
+// names of the tables.
+func damageManifests(t *testing.T, damaged *testProcess) (tables []string) {
 	for _, name := range listFiles(t, &damaged.config, datadir.StorageDirectoryName) {
 		disk := damaged.config.FS
 		switch path := disk.PathJoin(damaged.config.Dir, datadir.StorageDirectoryName, name); {
@@ -85,6 +80,49 @@ func TestTablesOfDamagedManifestAreKeptUntilTheyAreReplaced(t *testing.T) {
 			require.NoError(t, errors.Join(err, file.Close()))
 		}
 	}
+	return tables
+}
+
+func TestIncompleteManifestOnAFullDiskWaitsForSpace(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, defaultLayout)
+	w, damaged := c.startWorkload(), c.processes[0]
+	w.applyBatches(5)
+	w.checkpointAll()
+	c.stop(damaged)
+	damageManifests(t, damaged)
+	// The store hears from its peers before the last failure.
+	const minFailureCount = 3
+	var failureCount atomic.Int64
+	var isSetAside atomic.Bool
+	storagePath := getStoragePath(&damaged.config)
+	damaged.config.FS = errorfs.Wrap(damaged.config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRename && operation.Path == storagePath {
+			isSetAside.Store(true)
+		} else if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, datadir.QuarantinePrefix) &&
+			failureCount.Add(1) <= minFailureCount {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	c.start(damaged)
+	c.waitUntilRepaired()
+	require.False(t, isSetAside.Load())
+	require.Greater(t, failureCount.Load(), int64(minFailureCount))
+	w.checkAll()
+}
+
+// Pebble takes a damaged last record for an interrupted write, and deletes the tables that it adds.
+func TestTablesOfDamagedManifestAreKeptUntilTheyAreReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, defaultLayout)
+	w, damaged := c.startWorkload(), c.processes[0]
+	w.applyBatches(5)
+	w.checkpointAll()
+	for _, process := range c.processes {
+		c.stop(process)
+	}
+	tables := damageManifests(t, damaged)
 
 	c.start(damaged)
 	c.waitUntil(func() error {

@@ -20,7 +20,8 @@ const (
 	mirrorPrefix   = "mirror-"
 )
 
-var errIncompleteManifest = errors.New("the manifest has invalid bytes")
+// ErrIncompleteManifest marks an ErrCorrupt that a power loss can cause too, so every table may be intact.
+var ErrIncompleteManifest = errors.New("the manifest has invalid bytes")
 
 // getMirrorPath returns "" unless path is that of a manifest.
 func getMirrorPath(fs vfs.FS, path string) string {
@@ -95,7 +96,7 @@ func (e *Engine) checkManifest() error {
 	}
 	path := description.ManifestFilename
 	recordCount, err := countRecords(fs, path)
-	if !errors.Is(err, errIncompleteManifest) {
+	if !errors.Is(err, ErrIncompleteManifest) {
 		return nil
 	}
 	if mirrorCount, mirrorErr := countRecords(fs, getMirrorPath(fs, path)); mirrorErr == nil && mirrorCount >= recordCount {
@@ -104,7 +105,7 @@ func (e *Engine) checkManifest() error {
 	return ErrCorrupt.Withf("storage is corrupt: %s: %w after record %d", path, err, recordCount)
 }
 
-// countRecords returns the number of leading records that can be read at path, and errIncompleteManifest if other bytes
+// countRecords returns the number of leading records that can be read at path, and ErrIncompleteManifest if other bytes
 // follow them.
 func countRecords(fs vfs.FS, path string) (recordCount int, _ error) {
 	content, err := readWholeFile(fs, path)
@@ -120,7 +121,7 @@ func countRecords(fs vfs.FS, path string) (recordCount int, _ error) {
 			_, err = io.Copy(io.Discard, next)
 		}
 		if err != nil {
-			return recordCount, errIncompleteManifest
+			return recordCount, ErrIncompleteManifest
 		}
 	}
 }

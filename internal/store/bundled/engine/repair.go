@@ -84,7 +84,7 @@ func (e *Engine) repairTables(cause error, recordLoss LossRecorder) error {
 		}
 	}
 	// Opening Pebble has replaced an incomplete manifest.
-	for isRepaired := len(e.restoredTables) > 0 || errors.Is(cause, errIncompleteManifest); ; isRepaired = true {
+	for isRepaired := len(e.restoredTables) > 0 || errors.Is(cause, ErrIncompleteManifest); ; isRepaired = true {
 		tables, err := e.listTables()
 		if err != nil {
 			return err

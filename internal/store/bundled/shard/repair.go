@@ -74,7 +74,7 @@ func (m *Manager) repairStorage(ctx context.Context, cause error) error {
 			cause = errors.Join(cause, err)
 		case isUnreadable && m.canImportAll():
 			return err
-		case isDiskFull(err) && m.arePeersIntact():
+		case isDiskFull(err) && m.arePeersIntact() && !errors.Is(cause, engine.ErrIncompleteManifest):
 			return engine.ErrCorrupt.Withf("there is no space for a repair: %v", err)
 		case (!isDiskFull(err) && !isUnreadable) || !wakeup.Sleep(ctx, timing.PersistentRetryDelay):
 			return err
