@@ -6,7 +6,7 @@
 
 **Cause.** Closing storage waits for its reads, without a limit.
 
-**Fix.** A store exits with an error if its shutdown takes 110 s. That is a crash to its files, and its roles were handed over before. The original case then ended within the 125 s that it waited.
+**Fix.** A store exits with an error if its shutdown takes 110 s. That is a crash to its files, and its roles were handed over before. In the original case the process then exited, but stayed a zombie, because the kernel cannot end a thread whose read hangs.
 
 **Test.** `TestHungShutdownOfStoreFailsWithinTheDocumentedTime` covers the timeout, but not the hung disk.
 

@@ -13,4 +13,3 @@ Models noted these while reading the code or in single runs. None has been repro
 - suspect-22: a malformed batch from a faulty sequencer stops every copy.
 - suspect-27: five replicas that lose a zone of two may need an operator after a restart.
 - suspect-31: in an upgrade, a node of b5e2587 loses requests to resend.
-- suspect-32: stores may reject their own cache list with keys of 1 KiB, and failed compactions may retry without a backoff.
