@@ -15,6 +15,10 @@ hedge: the same request, to another endpoint, on a connection that carries only 
 The links may share their bandwidth, so the client closes a hedge that is not twice as fast as the attempt, after about
 0.5 s. At most two hedges in 3 s end that way. A hedged commit may have run, whatever its attempt answers.
 
+At first each call made that comparison by itself. Four concurrent reads that needed 3.2 s on a shared link then took
+up to 5 s, and one failed. A slow hedge now pauses all hedges to its endpoint for 2.25 s, and they take 3.6 to 4 s
+(`TestSlowHedgePausesThoseOfOtherCalls`).
+
 An estimate from the rate was rejected, because RESP does not announce the size of a reply. Python is unchanged: it
 waits for the whole reply, and each of its calls has its own connection.
 

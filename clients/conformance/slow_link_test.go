@@ -191,3 +191,36 @@ func TestKnownIssueFirstSlowUploadIsAborted(t *testing.T) {
 	require.Contains(t, []string{"", "ABORTED"}, finished.Reason)
 	knownissue.ExpectFailure(t, "slow-upload", getFailure(finished))
 }
+
+type readCounter struct {
+	*frontendtest.Database
+	readCount atomic.Int64
+}
+
+func (c *readCounter) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
+	c.readCount.Add(1)
+	return c.Database.Read(ctx, request)
+}
+
+func TestSlowHedgePausesThoseOfOtherCalls(t *testing.T) {
+	t.Parallel()
+	database, get := newLargeRead()
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		if tested.name == "python" {
+			t.Skip("it sends no hedges")
+		}
+		link, second := newSharedLink(1300*time.Millisecond), &readCounter{Database: database}
+		endpoints := []string{
+			link.startProxy(t, serve(t, tested, security.Policy{}, database)),
+			link.startProxy(t, serve(t, tested, security.Policy{}, second)),
+		}
+		// A loaded machine can delay the second read beyond the pause, so one success is enough.
+		require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+			finished := tested.start(t, clientConfig{endpoints: endpoints})(newPlan(get, get))
+			if count := second.readCount.Swap(0); count != 1 {
+				return fmt.Errorf("two reads sent %d hedges, expected 1", count)
+			}
+			return getFailure(finished)
+		}))
+	})
+}

@@ -12,15 +12,18 @@ constexpr Clock::duration kSilenceTimeout = std::chrono::seconds(1);
 constexpr std::uint64_t kMinSpeedup = 2;
 // At most kMaxSlowHedges per round end for being too slow.
 constexpr std::size_t kMaxSlowHedges = 2, kChecksPerRound = 12;
+// How long no call sends a hedge to an endpoint after one was too slow.
+constexpr Clock::duration kSlowHedgePause = std::chrono::milliseconds(2250);
 
 }  // namespace
 
-Hedger::Hedger(Transport& transport, const Command& command, std::size_t attempt_index, std::size_t endpoint_count,
-               SuccessCallback on_success)
+Hedger::Hedger(Transport& transport, const Command& command, std::size_t attempt_index,
+               std::vector<Clock::time_point>& resume_times, SuccessCallback on_success)
     : transport_(transport),
       command_(command),
+      resume_times_(resume_times),
       attempt_index_(attempt_index),
-      endpoint_count_(endpoint_count),
+      endpoint_count_(resume_times.size()),
       hedge_index_(attempt_index),
       on_success_(std::move(on_success)) {}
 
@@ -28,6 +31,7 @@ void Hedger::CheckHedge() {
   if (!on_success_) return;
   if (is_pending_ && IsTooSlow()) {
     transport_.CloseConnection(GetConnectionIndex());
+    resume_times_[hedge_index_] = Clock::now() + kSlowHedgePause;
     ++slow_count_;
   }
   if (check_count_++ % kChecksPerRound == 0) slow_count_ = 0;
@@ -55,6 +59,10 @@ bool Hedger::IsTooSlow() {
 void Hedger::SendHedge() {
   hedge_index_ = (hedge_index_ + 1) % endpoint_count_;
   if (hedge_index_ == attempt_index_) hedge_index_ = (hedge_index_ + 1) % endpoint_count_;
+  if (Clock::now() < resume_times_[hedge_index_]) {
+    ++slow_count_;
+    return;
+  }
   is_pending_ = true;
   hedge_start_bytes_ = 0;
   transport_.Send(GetConnectionIndex(), command_, kSilenceTimeout, Clock::time_point::max(),

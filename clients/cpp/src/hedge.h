@@ -10,9 +10,10 @@ class Hedger : public std::enable_shared_from_this<Hedger> {
  public:
   using SuccessCallback = std::function<void(std::size_t endpoint_index, Response)>;
 
-  // command must be valid until on_success or StopHedges is called.
-  Hedger(Transport& transport, const Command& command, std::size_t attempt_index, std::size_t endpoint_count,
-         SuccessCallback on_success);
+  // command must be valid until on_success or StopHedges is called. The hedgers of a client share resume_times, which
+  // has for each endpoint the time before which it gets no hedge.
+  Hedger(Transport& transport, const Command& command, std::size_t attempt_index,
+         std::vector<Clock::time_point>& resume_times, SuccessCallback on_success);
 
   // Ends a hedge that is too slow, and sends the next. It repeats itself until the hedger has stopped.
   void CheckHedge();
@@ -25,6 +26,7 @@ class Hedger : public std::enable_shared_from_this<Hedger> {
 
   Transport& transport_;
   const Command& command_;
+  std::vector<Clock::time_point>& resume_times_;
   std::size_t attempt_index_, endpoint_count_, hedge_index_;
   // It is empty once the hedger has stopped.
   SuccessCallback on_success_;

@@ -158,7 +158,7 @@ void NodeSet::StartHedges(const std::shared_ptr<Request>& request) {
   // A refusal of the attempt says nothing about its hedges.
   request->may_have_run = true;
   request->hedger =
-      std::make_shared<Hedger>(*transport_, request->command, request->node_index, node_count_, on_success);
+      std::make_shared<Hedger>(*transport_, request->command, request->node_index, hedge_resume_times_, on_success);
   request->hedger->CheckHedge();
 }
 

@@ -55,6 +55,7 @@ class NodeSet {
   std::size_t node_count_, preferred_index_ = 0;
   Clock::time_point next_probe_time_;
   UploadHistory uploads_;
+  std::vector<Clock::time_point> hedge_resume_times_ = std::vector<Clock::time_point>(node_count_);
   std::minstd_rand random_{std::random_device()()};
 };
 

@@ -1,5 +1,6 @@
 #nullable enable
 using System;
+using System.Diagnostics;
 using System.Threading;
 using System.Threading.Tasks;
 
@@ -12,6 +13,8 @@ namespace Seqkv
         private const int MinSpeedup = 2;
         // At most MaxSlowHedges per round end for being too slow.
         private const int MaxSlowHedges = 2, ChecksPerRound = 12;
+        // How long no call sends a hedge to an endpoint after one was too slow.
+        private static readonly long SlowHedgePauseTicks = (long)(2.25 * Stopwatch.Frequency);
         private static readonly TimeSpan CheckInterval = TimeSpan.FromMilliseconds(250);
         private static readonly TimeSpan SilenceTimeout = TimeSpan.FromSeconds(1);
 
@@ -39,11 +42,16 @@ namespace Seqkv
             {
                 if (hedge != null && IsTooSlow())
                 {
+                    long resumeTime = Stopwatch.GetTimestamp() + SlowHedgePauseTicks;
+                    Volatile.Write(ref nodes.HedgeResumeTimes[hedgeIndex], resumeTime);
                     StopHedge();
                     slowCount++;
                 }
                 if (checkCount % ChecksPerRound == 0) slowCount = 0;
-                if (hedge == null && slowCount < Math.Min(MaxSlowHedges, nodes.EndpointCount - 1)) SendHedge();
+                if (hedge == null && slowCount < Math.Min(MaxSlowHedges, nodes.EndpointCount - 1) && !TrySendHedge())
+                {
+                    slowCount++;
+                }
                 Task delay = Task.Delay(CheckInterval, CancellationToken.None);
                 if (await Task.WhenAny(attempt, hedge ?? attempt, delay).ConfigureAwait(false) != hedge) continue;
                 Response hedged = await hedge.ConfigureAwait(false);
@@ -80,15 +88,17 @@ namespace Seqkv
             return false;
         }
 
-        private void SendHedge()
+        private bool TrySendHedge()
         {
             hedgeIndex = (hedgeIndex + 1) % nodes.EndpointCount;
             if (hedgeIndex == attemptIndex) hedgeIndex = (hedgeIndex + 1) % nodes.EndpointCount;
+            if (Stopwatch.GetTimestamp() < Volatile.Read(ref nodes.HedgeResumeTimes[hedgeIndex])) return false;
             hedgeConnection = nodes.GetConnection(nodes.EndpointCount + hedgeIndex);
-            if (hedgeConnection == null) return;
+            if (hedgeConnection == null) return false;
             (lastBytes, hedgeStartBytes) = (hedgeConnection.PartialInputBytes, 0);
             // The end of the attempt limits the hedge.
             hedge = hedgeConnection.SendAsync(command, SilenceTimeout, () => SilenceTimeout, CancellationToken.None);
+            return true;
         }
     }
 }

@@ -42,11 +42,14 @@ namespace Seqkv
             addresses = options.Endpoints.Select(ParseEndpoint).ToArray();
             if (addresses.Length == 0) throw new ArgumentException("Endpoints is empty, expected host:port");
             connections = new Connection?[2 * addresses.Length];
+            HedgeResumeTimes = new long[addresses.Length];
             VersionReader = new VersionReader(this, addresses, options);
         }
 
         public bool IsDisposed => Volatile.Read(ref isDisposed);
         public int EndpointCount => addresses.Length;
+        /// <summary>For each endpoint, the Stopwatch timestamp before which it gets no hedge.</summary>
+        public long[] HedgeResumeTimes { get; }
         public VersionReader VersionReader { get; }
 
         private Uri ParseEndpoint(string endpoint)

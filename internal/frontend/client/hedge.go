@@ -20,6 +20,8 @@ const (
 	// maxSlowHedges limits the hedges per hedgeRoundInterval that end for being too slow.
 	maxSlowHedges      = 2
 	hedgeRoundInterval = 3 * time.Second
+	// slowHedgePause is how long no call sends a hedge to an endpoint after one was too slow.
+	slowHedgePause = hedgeRoundInterval - 3*hedgeCheckInterval
 )
 
 // hedgeLink carries only hedges, so that closing it stops their responses and fails no attempt.
@@ -29,6 +31,8 @@ type hedgeLink struct {
 	// ctx ends with closeLink or with the client.
 	ctx       context.Context
 	closeLink context.CancelFunc
+	// slowTime is nil unless the link was closed for being too slow.
+	slowTime atomic.Pointer[time.Time]
 }
 
 // hedgeLinks has the last hedgeLink of each endpoint index.
@@ -37,10 +41,14 @@ type hedgeLinks struct {
 	byIndex map[int64]*hedgeLink
 }
 
+// getHedgeLink returns nil during slowHedgePause.
 func (c *Client) getHedgeLink(index int64) *hedgeLink {
 	c.hedgeLinks.mutex.Lock()
 	defer c.hedgeLinks.mutex.Unlock()
 	link := c.hedgeLinks.byIndex[index]
+	if link != nil && link.slowTime.Load() != nil && time.Since(*link.slowTime.Load()) < slowHedgePause {
+		return nil
+	}
 	if link == nil || link.ctx.Err() != nil {
 		link = &hedgeLink{Link: c.config.NewLink(c.addresses[index], c.config)}
 		link.ctx, link.closeLink = context.WithCancel(c.ctx)
@@ -101,6 +109,9 @@ func (h *hedger[Response, ResponsePointer]) runRounds(ctx context.Context) {
 
 func (h *hedger[Response, ResponsePointer]) runHedge(ctx context.Context, index int64) (isTooSlow bool) {
 	link, response, result := h.client.getHedgeLink(index), new(Response), make(chan error, 1)
+	if link == nil {
+		return true
+	}
 	h.tasks.Go(func() {
 		deadline := link.activity.NewDeadline(2*firstAttemptTimeout, callTimeout)
 		result <- link.Call(link.ctx, deadline, h.method, h.request, ResponsePointer(response))
@@ -128,6 +139,7 @@ func (h *hedger[Response, ResponsePointer]) runHedge(ctx context.Context, index 
 		case hedgeStartBytes == 0:
 			hedgeStartBytes, attemptStartBytes = hedgeBytes, attemptBytes
 		case hedgeBytes-hedgeStartBytes <= minHedgeSpeedup*(attemptBytes-attemptStartBytes):
+			link.slowTime.Store(new(time.Now()))
 			link.closeLink()
 			return true
 		}
