@@ -89,7 +89,7 @@ func (g *Gateway) verifyEvidence(source string, records []*confirmedRecord) erro
 func (g *Gateway) checkEvidence(ctx context.Context, s *session, source string, records []*confirmedRecord) error {
 	for _, known := range records {
 		checkContext, cancel := context.WithTimeout(ctx, roundTimeout)
-		_, err := g.checkRecord(checkContext, s, known)
+		_, err := g.checkRecord(checkContext, s, known, true)
 		cancel()
 		if err != nil {
 			slog.Warn("cannot find a confirmed record", "source", source, "version", known.state.Version, "error", err)
@@ -147,8 +147,8 @@ func (g *Gateway) readOtherHosts(ctx context.Context, current server, triesCommi
 	return reports
 }
 
-// readEvidence returns the records of which the server of s shows that they were confirmed. A query that fails, as on
-// a marked server or in the schema of an earlier release, contributes none.
+// readEvidence returns the records of which the server of s shows that they were confirmed. A query that fails
+// contributes none. A marked server still shows its last decision, because two histories can each lack the other's.
 func (s *session) readEvidence(ctx context.Context) (records []*confirmedRecord) {
 	if known := s.readLastDecision(ctx); known != nil {
 		records = append(records, known)

@@ -128,3 +128,18 @@ func TestGatewayDoesNotStartBesideSecondPrimary(t *testing.T) {
 	old.Kill()
 	waitForReady(t, openGateway(t, f.config, "restarted"))
 }
+
+func TestGatewayWithoutDecisionOnMarkedServerMarksNoOther(t *testing.T) {
+	f := newFaultFixture(t)
+	intact := f.servers.GetPrimary()
+	current, _ := f.promoteStaleStandbyWithoutGateways(func() {})
+	gateway := openGateway(t, f.config, "restarted")
+	waitForReady(t, gateway)
+	require.NoError(t, intact.Start(t.Context()))
+	require.NoError(t, current.Start(t.Context()))
+	require.Eventually(t, func() bool { return gateway.Context().Err() != nil }, storetest.Timeout, retryDelay)
+	require.ErrorIs(t, context.Cause(gateway.Context()), errLostCommits)
+
+	f.servers.GetPrimary().Kill()
+	require.Equal(t, f.batch.LastVersion, f.Read(openGateway(t, f.config, "returned"), &pb.ReadRequest{}).Version)
+}

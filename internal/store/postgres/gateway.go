@@ -141,6 +141,8 @@ type Gateway struct {
 	membership atomic.Pointer[membership]
 	// newestConfirmed is head, or a later record that Update has confirmed.
 	newestConfirmed atomic.Pointer[confirmedRecord]
+	// markedStartTime identifies the last run of a server that this gateway has used and then found marked.
+	markedStartTime atomic.Int64
 	// lastDecision is the last head with which an outcome or a version was confirmed, or nil.
 	lastDecision atomic.Pointer[pb.ConfirmedRecord]
 	// serverRuns are those of the last server that had newestConfirmed.

@@ -45,22 +45,40 @@ func (g *Gateway) noteConfirmed(s *session, record *logRecord) {
 	}
 }
 
+// noteMarked sets markedStartTime if the server of s, which is marked, has confirmed newestConfirmed.
+func (g *Gateway) noteMarked(s *session) {
+	if known := g.newestConfirmed.Load(); known != nil && known.serverStartTime == s.server.startTime {
+		g.markedStartTime.Store(s.server.startTime)
+	}
+}
+
 // checkLog returns nil if the server of s, a new connection, has every record that this gateway has
 // confirmed. Otherwise it marks the server.
 func (g *Gateway) checkLog(ctx context.Context, s *session) error {
-	runs, err := g.checkRecord(ctx, s, g.newestConfirmed.Load())
+	known := g.newestConfirmed.Load()
+	// The cluster can return from a marked server to one with all commits, unless it has decided something there.
+	isFromMarkedServer := known.serverStartTime == g.markedStartTime.Load()
+	if isFromMarkedServer {
+		if _, err := g.checkRecord(ctx, s, convertRecord(g.lastDecision.Load()), true); err != nil {
+			return err
+		}
+	}
+	runs, err := g.checkRecord(ctx, s, known, !isFromMarkedServer)
 	if err == nil {
 		g.serverRuns.Store(&runs)
 	}
 	return err
 }
 
-// checkRecord returns the runs of the server of s if its log continues known. Otherwise it marks the server.
+// checkRecord returns the runs of the server of s if its log continues known. Otherwise it marks the server if
+// canMark.
 //
 // It marks before any confirmation, because a promoted server may have no standby yet and a restart
 // of the gateway would erase the evidence. That is right for a deposed primary too: it must not
 // serve either, and it cannot confirm the mark.
-func (g *Gateway) checkRecord(ctx context.Context, s *session, known *confirmedRecord) ([]serverRun, error) {
+func (g *Gateway) checkRecord(
+	ctx context.Context, s *session, known *confirmedRecord, canMark bool,
+) ([]serverRun, error) {
 	var head, first *logRecord
 	batch := &pgx.Batch{}
 	queueHeadQuery(batch, &head)
@@ -86,6 +104,11 @@ func (g *Gateway) checkRecord(ctx context.Context, s *session, known *confirmedR
 	if err != nil && !hasErrorClass(err, lostCommitsCode) {
 		return nil, err
 	}
+	if !canMark {
+		return nil, errors.New("server lacks the records of a server that has lost confirmed commits; " +
+			"restart the gateway to use it")
+	}
+	g.noteMarked(s)
 	return nil, g.describeLoss(s.commitConfirmed(ctx, func(batch *pgx.Batch) {
 		batch.Queue(`SELECT pg_advisory_xact_lock(hashtext($1))`, s.database.getSchemaLockName())
 		batch.Queue(`SELECT set_config('seqkv.cluster_id', $1, true), set_config('seqkv.gateway', $2, true),

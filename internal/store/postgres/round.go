@@ -121,6 +121,9 @@ func (g *Gateway) runRounds() {
 		if errors.Is(cause, errLostCommits) || errors.Is(cause, txn.ErrMalformed) {
 			g.stop(cause)
 		}
+		if hasErrorClass(cause, lostCommitsCode) {
+			g.noteMarked(s)
+		}
 		// A deposed primary accepts connections but confirms nothing, so it must be tried last.
 		s.close()
 		hostIndex = s.server.hostIndex + 1
