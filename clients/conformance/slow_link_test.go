@@ -224,3 +224,14 @@ func TestSlowHedgePausesThoseOfOtherCalls(t *testing.T) {
 		}))
 	})
 }
+
+// The reply alone would arrive within the timeout of the call.
+func TestKnownIssueHedgesDelayReplyBeyondTimeout(t *testing.T) {
+	t.Parallel()
+	database, get := newLargeRead()
+	tested := library{name: "go"}
+	proxy := newSharedLink(4500*time.Millisecond).startProxy(t, serve(t, tested, security.Policy{}, database))
+	finished := tested.start(t, clientConfig{endpoints: []string{proxy, proxy, proxy}})(newPlan(get))
+	require.Contains(t, []string{"", "DEADLINE_EXCEEDED"}, finished.Reason)
+	knownissue.ExpectFailure(t, "large-read-over-shared-link", getFailure(finished))
+}
