@@ -36,8 +36,8 @@ var cachePatches = []Patch{
 	},
 	// The delay stands in for a queue of frames that outlasts a checkpoint.
 	{
-		"internal/store/bundled/shard", "select {\n\t\tcase data.receivedRanges <- shared:\n\t\tdefault:\n\t\t}",
-		"runAfterSharingDelay(func() {\nselect {\ncase data.receivedRanges <- shared:\ndefault:\n}\n})",
+		"internal/store/bundled/shard", "data.queueSharedRanges(shared)",
+		"runAfterSharingDelay(func() { data.queueSharedRanges(shared) })",
 	},
 }
 

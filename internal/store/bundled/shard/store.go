@@ -56,8 +56,9 @@ type Store struct {
 	completeSequence atomic.Uint64
 
 	pins pinSet
-	// receivedRanges has the rows that peers have loaded.
+	// receivedRanges has the rows that peers have loaded, and receivedBytes their encoded size.
 	receivedRanges chan *clusterpb.SharedRanges
+	receivedBytes  atomic.Int64
 
 	// applyMutex orders batches with changes of copies, and guards joiner.
 	applyMutex sync.Mutex

@@ -27,6 +27,8 @@ const (
 	maxSharedRanges = 64
 	// maxReceivedFrames limits the frames of shared ranges that wait to be cached. Further ones are dropped.
 	maxReceivedFrames = 256
+	// receivedBytesDivisor gives the share of Config.MemoryBytes that their encoded size may have.
+	receivedBytesDivisor = 64
 )
 
 // getCacheLink returns the link to the peer called name, or nil unless it is connected and shares its cache.
@@ -100,10 +102,20 @@ func findShard(layout *clusterpb.Topology, key []byte) *clusterpb.Shard {
 func (m *Manager) ServeSharedRanges(conn *wire.Conn, frame wire.Frame) {
 	shared := &clusterpb.SharedRanges{}
 	if data := m.data.Load(); data != nil && data.hasCaughtUp.Load() && conn.Parse(frame, shared) == nil {
-		select {
-		case data.receivedRanges <- shared:
-		default:
-		}
+		data.queueSharedRanges(shared)
+	}
+}
+
+// queueSharedRanges drops shared if d.receivedRanges is full.
+func (d *Store) queueSharedRanges(shared *clusterpb.SharedRanges) {
+	if d.receivedBytes.Load() >= d.config.MemoryBytes/receivedBytesDivisor {
+		return
+	}
+	byteCount := int64(shared.SizeVT())
+	select {
+	case d.receivedRanges <- shared:
+		d.receivedBytes.Add(byteCount)
+	default:
 	}
 }
 
@@ -112,6 +124,7 @@ func (d *Store) runSharedRangeCaching() {
 	for {
 		select {
 		case shared := <-d.receivedRanges:
+			d.receivedBytes.Add(-int64(shared.SizeVT()))
 			// After a timeout the engine ignores the ranges.
 			_ = d.awaitApplied(d.ctx, shared.Sequence, timing.AttemptTimeout)
 			isExact := func(keyRange txn.Range) bool { return d.isExact(keyRange, shared.Sequence) }
