@@ -22,3 +22,8 @@
 ## The message of a store whose batch the log lacks
 
 Storage blamed a forced recovery whenever the log did not continue its last batch, and advised an empty directory. Without a known recovery that has discarded the batch, it now says so and advises keeping the directory.
+
+## Found by an independent model-run test of this fix
+
+- A current directory that was moved with `cp` also starts a new history, which needs this release on all stores and prevents a rollback. Nothing distinguishes it from an old copy. Deleting its file `origin` avoids that.
+- A copy is not detected if it was taken under an earlier release, or is restored over the existing files.

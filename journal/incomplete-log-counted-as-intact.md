@@ -19,3 +19,5 @@ A damaged segment header does not count toward that majority, because a power lo
 **Tests.** `TestLossIsKnownUntilItIsCleared` and `TestPartlyCopiedLogCountsTowardEmptyQuorum`.
 
 **Cost.** A majority of damaged logs now needs `cluster recover` and starts a new history. Earlier releases ignore the file and the new field of probe replies.
+
+**Open, found by an independent model-run test of this fix.** `90a87b3` does not remove the file. If two stores complete an interrupted copy under it, and all later start this release together, they wait for an operator. A rolling upgrade works.

@@ -23,3 +23,5 @@ process promises to exit within the 120 s after which its supervisor kills it, a
 
 **Cost.** SIGTERM and a successful `can-stop` take about 0.6 s longer by design, during which the store serves. Reports have the new
 field `is_disk_stalled`, which earlier releases do not set.
+
+**The limit of 55 s, on real processes.** With one follower's disk stalled, the leader exited 56 s after SIGTERM with a warning, and commits stopped.

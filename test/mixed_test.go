@@ -4,13 +4,16 @@ package test
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
 )
@@ -123,13 +126,7 @@ func runUpgradesWithoutFallback(t *testing.T, oldPatches, newPatches []sourcePat
 // A node observes the same when the sequencer defers its entry and the request to resend it is lost.
 func TestLostResendRequestNeedsNoFallbackLookup(t *testing.T) {
 	t.Parallel()
-	binary := buildPatchedBinary(t, "..", sourcePatch{
-		"internal/store/server/session.go", "s.enqueueCount++", `if s.enqueueCount++; s.enqueueCount%2 == 1 {
-			s.conn.Send(wire.Frame{Type: store.TypeRelayState}, &pb.RelayState{IsLinked: true})
-			return nil
-		}`,
-	})
-	cluster := startCluster(t, harness.Options{Options: devcluster.Options{Binary: binary}})
+	cluster := startClusterThatLosesResendRequests(t)
 	for range 4 {
 		for _, client := range cluster.Clients {
 			require.Equal(t, history.Committed, commit(t, client, newAdd("counter", 1)).Status)
@@ -140,4 +137,26 @@ func TestLostResendRequestNeedsNoFallbackLookup(t *testing.T) {
 		require.Zero(t, getCounter(t, node, "seqkv_fallback_lookups_total"), node.Name)
 	}
 	checkHistory(t, cluster, withFaults)
+}
+
+// startClusterThatLosesResendRequests returns stores that drop every other entry, and then report a gap in the verdicts.
+func startClusterThatLosesResendRequests(t *testing.T) *harness.Cluster {
+	binary := buildPatchedBinary(t, "..", sourcePatch{
+		"internal/store/server/session.go", "s.enqueueCount++", `if s.enqueueCount++; s.enqueueCount%2 == 1 {
+			s.conn.Send(wire.Frame{Type: store.TypeRelayState}, &pb.RelayState{IsLinked: true})
+			return nil
+		}`,
+	})
+	return startCluster(t, harness.Options{Options: devcluster.Options{Binary: binary}})
+}
+
+func TestKnownIssueLostResendRequestDelaysLargeEntry(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterThatLosesResendRequests(t)
+	commit(t, cluster.Clients[0], newPut("key", strings.Repeat("v", 64<<10)))
+	var symptom error
+	if count := getCounter(t, cluster.Nodes[0], "seqkv_fallback_lookups_total"); count > 0 {
+		symptom = fmt.Errorf("the node made %v fallback lookups", count)
+	}
+	knownissue.ExpectFailure(t, "suspect-31", symptom)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/test/harness"
 )
 
@@ -48,6 +49,7 @@ var failedRuns = []struct {
 	{"postgres", 9104, pinnedPostgresFaults},
 	{"large", 9301, pinnedBundledFaults},
 	{"postgres", 9304, pinnedPostgresFaults},
+	{"large", 177000, pinnedBundledFaults + "foreign-cache-list damaged-cache-list"},
 }
 
 // TestSeedsThatHaveFailed runs the first rounds of each of failedRuns, and further ones for -fault-duration.
@@ -73,4 +75,21 @@ func TestSeedsThatHaveFailed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// This is the first round of seed 171000. See journal/ten-seconds-per-shard.md.
+func TestKnownIssueImportsTakeTenSecondsPerShard(t *testing.T) {
+	t.Parallel()
+	skipWithRaceDetector(t)
+	const seed = 171000
+	run := startFaultRun(t, "large-sharded")
+	defer run.startLoad(t, seed)()
+	injector := harness.NewInjector(run.Cluster, seed)
+	faults := injector.PickFaults(run.catalog)
+	require.Equal(t, harness.ReplaceLostStore.Name, faults[0].Name)
+	symptom := injector.RunRound(t.Context(), faults...)
+	if symptom != nil {
+		require.Regexp(t, `(?s)\[replace .*signal: killed.*copying to`, symptom.Error())
+	}
+	knownissue.ExpectFailure(t, "test-4", symptom)
 }

@@ -5,13 +5,17 @@ package test
 import (
 	"context"
 	"fmt"
+	"os"
+	"regexp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/test/harness"
+	"github.com/seqkv/seqkv/test/proxy"
 )
 
 // slowLinkDelay is added to each direction.
@@ -59,4 +63,26 @@ func TestLeaseLeavesSlowPreferredNode(t *testing.T) {
 	requireRolesLeave(t, cluster, cluster.FindProcess(preferredName))
 	stop()
 	checkHistory(t, cluster, withFaults)
+}
+
+// Each leader in turn is slow until it has handed over. See journal/role-stays-after-alternating-faults.md.
+func TestKnownIssueRoleStaysAfterAlternatingSlowness(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	var symptom error
+	for round := 0; round < 2*len(cluster.Stores) && symptom == nil; round++ {
+		slow := getStatus(t, cluster).storeLeader
+		heal := cluster.Network.AddRule(proxy.Rule{Matches: harness.NewIsolationRule(slow.Name).Matches, Delay: slowLinkDelay})
+		require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+			log, err := os.ReadFile(slow.LogPath)
+			if match := regexp.MustCompile(`keeping leadership.*a move would not help`).Find(log); match != nil {
+				symptom = fmt.Errorf("%s logs %s", slow.Name, match)
+			} else if leader := getStatus(t, cluster).storeLeader; leader == slow || leader == nil {
+				return fmt.Errorf("%s has no successor", slow.Name)
+			}
+			return err
+		}))
+		heal()
+	}
+	knownissue.ExpectFailure(t, "alternating-slowness", symptom)
 }

@@ -153,6 +153,20 @@ func movePause(c *Cluster, first *Machine) func() {
 	return resumeSecond
 }
 
+// crashWhileStoreIsGone is restartWhileStoreIsGone without a short --rebuild-delay or an earlier SIGTERM.
+var crashWhileStoreIsGone = Fault{
+	Name: "crash-while-store-is-gone", Target: faultplan.AnyStore, IsExclusive: true, IsDestructive: true, MayBlock: true,
+	Inject: func(c *Cluster, gone *Machine) func() {
+		restarted := c.pickOtherStore(gone)
+		c.cutPower(gone)
+		time.Sleep(demotionDelay)
+		c.cutPower(restarted)
+		c.start(restarted)
+		c.waitForCommits()
+		return nil
+	},
+}
+
 // restartWhileStoreIsGone requires that a second store comes back by itself, also from an old disk.
 func restartWhileStoreIsGone(c *Cluster, gone *Machine) func() {
 	hasDemotion := c.getStatus().ClusterVersion >= wire.ClusterVersion4

@@ -120,11 +120,26 @@ var layouts = map[string]layout{
 	},
 }
 
+// knownIssueLayouts run only if they are named, because they are expected to fail.
+var knownIssueLayouts = map[string]layout{
+	"default-rebuild-delay": {
+		storeCount: 3, replicaCount: 3, partitionCount: 1, extraFaults: []Fault{crashWhileStoreIsGone},
+	},
+	"table-import-sharded": {
+		storeCount: 6, replicaCount: 3, partitionCount: 2, storeFlags: shortLogFlags, importsTables: true,
+		initFlags:   []string{"--split-keys", splitKeys},
+		extraFaults: []Fault{loseStorage, loseStorage, loseStorage, loseStorage, splitAndMove},
+	},
+}
+
 // selectLayout returns the layout of the run and the faults from which it draws.
 func (c *Config) selectLayout() (layout, []Fault, error) {
 	names := slices.Sorted(maps.Keys(layouts))
 	name := cmp.Or(c.Layout, names[c.Seed%uint64(len(names))])
 	shape, ok := layouts[name]
+	if !ok {
+		shape, ok = knownIssueLayouts[name]
+	}
 	shape.name = name
 	if !ok {
 		return shape, nil, fmt.Errorf("layout is %q, expected one of %q", name, names)

@@ -176,6 +176,8 @@ var failedRuns = []run{
 	{seed: 100358, layout: "automatic", faults: "replace-lost-store"},
 	// 'cluster rebalance' waited for the moves that began after it.
 	{seed: 7, layout: "automatic", faults: "pause,file-damage,disk-rollback,replace-store,disk-loss,clock-jump"},
+	// A sequencer on a node aborted a transaction, because the stores were down for a second during its prefetch.
+	{seed: 1, layout: "automatic", faults: "split-after-merge,crash,disk-loss,replace-store"},
 	// 'upgrade finalize' failed while the sequencer ran on a store.
 	{seed: 12, layout: "upgraded", faults: "finalize-upgrade"},
 	// A corrupt engine repeated a compaction without delay, so simulated time stopped.
