@@ -124,30 +124,41 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 [docs/performance.md](../docs/performance.md).
 
 - [Approved stops ended all commits (outage-9)](approved-stops-ended-commits.md)
+- [A base that spanned a forced recovery was published](archive-base-across-recovery.md)
+- [Restarts of an archiver prolonged a dead hold](archive-hold-across-restarts.md)
+- [An archive on a hung mount blocked its commands](archive-hung-directory.md)
 - [An erasure waited for a renamed archive](archive-id-and-path.md)
 - [The archive fell behind on a slow bucket](archive-lag-on-slow-bucket.md)
 - [A loss before the newest base went unnoticed](archive-loss-before-newest-base.md)
 - [A second archiver replaced a complete manifest](archive-manifest-overwritten.md)
+- [A late archiver mixed two histories](archive-mixed-histories.md)
 - [Archive files got the owner of an unrelated directory](archive-owner-from-other-directory.md)
+- [An unreadable `erased` stopped archiving](archive-unreadable-fence.md)
 - [The archiver exited when a removed store's address served another cluster (outage-26)](archiver-exit-at-reused-address.md)
 - [set-partitions automatic had no effect under an older leader](automatic-partitions-under-older-leader.md)
+- [Concurrent transactions with many conditions collapsed into aborts](background-reads-collapse.md)
 - [One damaged copy failed a backup](backup-damaged-copy.md)
 - [A backup failed after it had replaced the earlier file](backup-directory-sync.md)
 - [Blank RESP lines leaked the budget](blank-line-leak.md)
 - [A proxy's page passed for an S3 response](bucket-proxy-responses.md)
+- [A store rejected its own cache list (suspect-32)](cache-list-with-long-keys.md)
+- [Calls beyond 5 s without CPU, and the checker's 8 s](call-duration-limit.md)
 - [A canceled call sent all other calls to the next node](canceled-call-and-endpoint.md)
 - [Changes of members that never completed (outage-12)](changes-that-never-completed.md)
 - [Clients did not reach a healthy endpoint](client-failover-to-healthy-node.md)
 - [A node or a backup used another cluster (data-10)](client-used-another-cluster.md)
+- [Clipped range deletes exceeded the size of a watch message](clipped-range-deletes.md)
 - [A command bound an empty store to its own cluster](command-bound-an-empty-store.md)
 - [A command returned before the copies of a split shard](command-returned-before-split-copies.md)
 - [Conditions on large values delayed every other commit](conditions-on-large-values.md)
+- [An exception from a C++ callback ended the process](cpp-callback-exception.md)
 - [The C++ library aborted the process](cpp-process-aborts.md)
 - [C++ stopped renewing a snapshot after one refusal](cpp-snapshot-renewal.md)
 - [C# accepted a client certificate from a server](csharp-certificate-usage.md)
 - [C# threw SocketException for a committed transaction](csharp-exception-after-commit.md)
 - [Damaged copies released the log (data-3)](damaged-copies-released-the-log.md)
 - [A dead store held the log during a move (outage-4, part of suspect-27)](dead-store-held-the-log-during-a-move.md)
+- [Keys outlast their deadlines after a reboot of all stores (no fix is possible)](deadlines-after-reboot-of-all-stores.md)
 - [An empty snapshot ID read the current state](empty-snapshot-id.md)
 - [An empty store joined any cluster at its peers (suspect-5)](empty-store-joined-any-cluster.md)
 - [An empty store waited for an unreachable log replica](empty-store-waited-for-a-holder.md)
@@ -170,16 +181,21 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [An expiry exceeded the size of a watch message](expiry-version-bytes.md)
 - [An import skipped keys that were live in the exported cluster](export-under-lagging-expiry-clock.md)
 - [A failed sync broke the chain of log segments](failed-log-sync.md)
+- [Frequent failovers delay the expiry of outcomes (open)](failovers-delay-outcome-expiry.md)
+- [A malformed batch from a faulty sequencer stops every copy (suspect-22)](faulty-sequencer-stops-storage.md)
 - [Fewer replicas kept the stale copies (data-2)](fewer-replicas-kept-stale-copies.md)
 - [Finalization cut off an older archiver](finalize-and-archivers.md)
 - [One flipped bit per store lost thousands of intact rows](flipped-bit-lost-wide-range.md)
 - [The archiver continued a discarded history (data-7)](forced-recovery-archive.md)
 - [`cluster recover` succeeded while no shard could be read (suspect-2)](forced-recovery-cold-start.md)
-- [A recovered cluster acknowledged commits that no storage could apply](forced-recovery-missing-entries.md)
+- [A recovered cluster had batches that no storage could apply](forced-recovery-missing-entries.md)
+- [A forced recovery from an old disk used versions again (suspect-1)](forced-recovery-old-disk.md)
 - [Failed transactions took effect after the recovery of a queue partition (data-6)](forced-recovery-queue.md)
 - [A refused `cluster recover` had already excluded the missing logs](forced-recovery-refusal.md)
 - [A second forced recovery hid what the first had discarded](forced-recovery-repeated.md)
+- [A store without shards blocked a forced recovery](forced-recovery-store-without-shards.md)
 - [A forced recovery used versions again (suspect-1)](forced-recovery-versions.md)
+- [A forced recovery refuses shards without a common batch](forced-recovery-without-common-batch.md)
 - [Commits after a forced recovery were never stored (data-5)](forced-recovery.md)
 - [Go watches had no progress marks on an idle cluster](go-idle-progress-marks.md)
 - [An append to a returned key overwrote the next field](go-result-aliasing.md)
@@ -187,9 +203,12 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [The tests of repairs tolerated a rebuild (test-6)](hidden-rebuilds-in-tests.md)
 - [A restore's hold made b5e2587 refuse its archive](hold-beside-the-marker.md)
 - [A commit that ran was answered with ID_EXPIRED](id-expires-during-call.md)
+- [An import never ended while outcomes were added faster than it copied (suspect-26)](import-behind-new-outcomes.md)
 - [Import accepted too late a deadline, and export printed no command for the rest](import-deadline-limit-and-export-advice.md)
 - [A delayed chunk overwrote a resumed import](import-delayed-chunk.md)
 - [Status printed a `cluster recover` that could not succeed (promise-4)](impossible-recover-command.md)
+- [Errors of the API with an imprecise reason](imprecise-api-errors.md)
+- [A damaged or partly copied log counted as intact](incomplete-log-counted-as-intact.md)
 - [Trailing whitespace in JSON took quadratic time](json-trailing-whitespace.md)
 - [TestKubernetesProbes found its port in use](kubernetes-test-ports.md)
 - [outage-1: streams stayed on a follower that was behind](lagging-stream-source.md)
@@ -198,71 +217,102 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [A second endpoint made a large read fail](large-read-with-two-endpoints.md)
 - [No node started on the last of three gateways](last-gateway-starts-no-node.md)
 - [A crash left a moved log for ever (promise-5)](leftover-moved-log.md)
+- [A function that leaves a task running commits its partial writes](leftover-task-writes.md)
 - [Unlimited retries were off, and a handler's TimeoutError was swallowed](library-timeout-values.md)
 - [Links under stale DNS led to the wrong store for good (outage-3)](link-to-the-wrong-store.md)
 - [Long reservations deferred too many writes](long-reservation-limit.md)
-- [A block that all copies have lost affects other work (open)](lost-block-affects-other-work.md)
+- [A block that all copies have lost affects other work (partly fixed)](lost-block-affects-other-work.md)
+- [A lost request to resend waits for the timer (suspect-31)](lost-resend-request.md)
+- [A running majority waits for a missing store (suspect-20, suspect-27)](majority-waits-for-missing-store.md)
 - [A damaged manifest on every copy left nothing served (suspect-4)](manifest-mirror.md)
+- [A merge ended a long snapshot (suspect-28)](merge-ended-long-snapshot.md)
 - [Obsolete deadlines filled the disks (outage-5)](obsolete-deadlines-filled-disks.md)
 - [Obsolete deadlines of one key kept expiry behind](obsolete-deadlines.md)
 - [A store deleted its data for an old topology (data-12)](old-topology-deleted-data.md)
 - [An older store in a cluster of version 5](older-store-in-version-5.md)
+- [An untested race, and a benchmark whose parts disagreed](outcome-expiry-race.md)
+- [An overload of large transactions was not refused](overload-of-large-transactions.md)
 - [EXEC after a WATCH of an oversized key](oversized-watch.md)
+- [Packaging and platforms](packaging.md)
 - [A store that died during the creation of a partition left the others unready (outage-22)](partition-creation-loses-member.md)
 - [One command failed its whole pipeline](pipeline-errors.md)
 - [Placement relied on stores with full disks (outage-11)](placement-on-full-disks.md)
 - [Where a store discards data](places-that-discard-data.md)
 - [The simulation did not recognize a planted loss of commits](planted-bug-has-new-symptom.md)
+- [A damaged position on every copy lost all rows](position-lost-on-all-copies.md)
 - [PostgreSQL: a base backup was taken for a standby (outage-17)](postgres-base-backup-taken-for-standby.md)
 - [PostgreSQL: an empty server started a second cluster](postgres-empty-server-started-cluster.md)
 - [PostgreSQL: a long backup slowed each flush (outage-19)](postgres-flush-during-long-backup.md)
 - [PostgreSQL: deletes cannot free a full volume (open)](postgres-full-volume.md)
+- [PostgreSQL: a gateway marked the server that had every commit](postgres-intact-server-marked.md)
+- [PostgreSQL: gateways with different login roles blocked each other](postgres-login-roles.md)
 - [PostgreSQL: a loss of commits went unnoticed after a log cleanup (data-9)](postgres-loss-after-log-cleanup.md)
 - [PostgreSQL: losses that no gateway has witnessed (suspect-3)](postgres-loss-without-witness.md)
+- [A node joined the old cluster at reused gateway addresses](postgres-reused-gateway-address.md)
 - [PostgreSQL: a gateway with a slow link kept the flush (outage-18)](postgres-slow-flush-owner.md)
+- [PostgreSQL: a gateway on a slow link never caught up](postgres-slow-link.md)
 - [PostgreSQL: a standby on the old timeline confirmed commits (data-8)](postgres-standby-on-old-timeline.md)
+- [PostgreSQL: four suspected outages (suspect-29)](postgres-suspected-outages.md)
+- [PostgreSQL: the upgrade of a gateway stopped logical subscribers](postgres-upgrade-stopped-subscribers.md)
 - [PostgreSQL: a resumed watch exceeded the documented connections (promise-12)](postgres-watch-connections.md)
 - [Python wrote the name of an enum member](python-enum-arguments.md)
 - [Overlapping reads of a Python transaction lost updates](python-overlapping-reads.md)
 - [A seqkv error hung a Python process pool](python-picklable-errors.md)
 - [Range deletes across many shards stopped a store](range-deletes-across-shards.md)
+- [Many range deletes filled the disk](range-deletes-filled-the-disk.md)
 - [Small damage made every store discard all its rows (data-4)](repair-discarded-all-rows.md)
+- [A repeated Redis command applies twice](repeated-redis-command.md)
+- [The reserve of a full disk (suspect-24)](reserve-of-a-full-disk.md)
 - [Restore and export never completed on a slow link](restore-and-export-on-slow-link.md)
 - [A restore dropped the batches after the last commit](restore-batches-after-last-commit.md)
 - [A damaged segment hid its intact duplicates](restore-damaged-duplicate-segment.md)
-- [A restored cluster aborts a lost ID that is dated ahead](restore-id-dated-ahead.md)
+- [A restored cluster decides a lost ID that is dated ahead](restore-id-dated-ahead.md)
+- [A restore by time included later commits of the second release](restore-time-of-second-release.md)
 - [A brief 404 ended a restore](restore-transient-404.md)
 - [Restores under a clock that is behind reused versions](restore-under-earlier-clock.md)
 - [A restore gave up at EIO, and wrote a redirected file unchecked](restore-unreadable-base-and-redirected-file.md)
 - [Earlier releases missed a resumed base](resumed-manifest-for-earlier-releases.md)
 - [The retention deleted the input of a running restore](retention-deletes-restore-input.md)
 - [The retention deleted unrelated files, and stopped at an undeletable one](retention-unrelated-and-undeletable-objects.md)
+- [A returning store made keys expire early](returning-store-expires-keys-early.md)
 - [Connections of a revoked token kept clients out](revoked-connections.md)
+- [A slow leader keeps its role after alternating faults](role-stays-after-alternating-faults.md)
 - [A rollback during the recovery of a shard (suspect-12)](rollback-during-shard-recovery.md)
 - [Scan pages with deadlines exceeded 4 MiB](scan-page-deadlines.md)
+- [The second read of a transaction returns an expired key (open)](second-read-of-expired-key.md)
 - [outage-6: a sequencer that could not read kept the lease](sequencer-that-cannot-read.md)
+- [A sequencer that received no large packets kept the lease](sequencer-without-drain.md)
+- [Shared ranges exceeded a store's memory (suspect-19)](shared-ranges-exceeded-memory.md)
+- [A store with hung reads did not exit after SIGTERM (suspect-28)](shutdown-with-hung-reads.md)
 - [Storage skipped commits after a full disk (data-1)](skipped-commits-after-full-disk.md)
 - [A slow link to the first endpoint prevented failover](slow-endpoint-failover.md)
 - [Slow retries, and retries against range deletes, starved](slow-retries-starve.md)
+- [A commit that was slow to upload never committed](slow-upload.md)
 - [Small range deletes exceeded the memory budget (outage-14)](small-range-deletes.md)
 - [A spare log store ignored the zones (outage-21)](spare-log-store-ignored-zones.md)
-- [A stall of all disks marks the reading stores slow (open)](stall-of-all-disks.md)
+- [A stale copy of an earlier release is imported (open)](stale-copy-is-imported.md)
+- [A stall of all disks marked the reading stores slow](stall-of-all-disks.md)
 - [outage-2: a leader whose entries did not pass kept its role](stalled-leader.md)
 - [The retention of an earlier release looked like a loss](start-under-earlier-retention.md)
+- [A store that was always behind never became ready (suspect-26)](steady-lag-never-ready.md)
 - [A stop just after another store's failure (suspect-21)](stop-just-after-a-failure.md)
 - [Panics and exits of storage on a faulty disk (suspect-23)](storage-exits-on-disk-faults.md)
 - [outage-7: nodes, watches and the archiver stayed on a store that could not read](store-that-cannot-read.md)
+- [Suspected gaps in the limits of the API (suspect-18, suspect-19)](suspected-api-limits.md)
 - [Suspected bugs without a test](suspected-bugs.md)
+- [An import into tables takes at least 10 s per shard (test-4)](ten-seconds-per-shard.md)
 - [A revoked token on a quiet node](token-reload.md)
 - [The trade recipe made an expiring item permanent](trade-recipe-deadline.md)
 - [data-11: an unreachable replica made a truncation final](truncation-needs-every-holder.md)
 - [Work for clients without a token](unauthenticated-work.md)
 - [Memory that the budget did not count](uncounted-request-memory.md)
+- [An undone trade could run again](undo-deleted-idempotency-keys.md)
 - [The rollback recipe undid too much and too little](undo-recipe.md)
 - [A misspelled subcommand exited with 0](unknown-subcommand.md)
 - [One bad sector or bit ended a store at every start (outage-13)](unreadable-files-at-start.md)
 - [One unreadable outcome blocked a node's other lookups](unreadable-outcome-blocks-lookups.md)
 - [An unserved shard with only recent rows (outage-23, partly fixed)](unserved-shard-with-recent-rows.md)
 - [Unusable certificates and partial token lines](unusable-credentials.md)
+- [Data that is a UUIDv7 counts as an idempotency key (no fix is possible)](uuid-data-as-idempotency-key.md)
 - [One large event stopped a watch on a slow link](watch-large-event-on-slow-link.md)
 - [A watch missed commits made after the call had returned](watch-start-in-libraries.md)
