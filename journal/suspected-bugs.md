@@ -1,3 +1,10 @@
 # Suspected bugs without a test
 
-None is open. Each earlier one has its own file in this journal.
+Models noted these while reading the code or in runs under load. None is diagnosed.
+
+- The deletion of an archive's last segment in a bucket sometimes goes unnoticed, which fails `TestBucketRestoresByTimeAndRefusesDamage`. An abandoned write of `head` may execute late.
+- One follower with a slow disk once delayed large commits by 1.3 s, and a third of them failed.
+- 500 concurrent large JSON commits to the sequencer's node change the epoch on three shared cores.
+- A damaged record of an archive's writer may block every erasure.
+- Two quick failovers may delay deadlines, and large transactions may be refused just after a failover.
+- A dead holder of an idle partition may delay the confirmation of a truncation.
