@@ -1,9 +1,15 @@
 package archive
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
+	"sync/atomic"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
+	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
@@ -18,21 +24,51 @@ const (
 func (a *Archiver) readHead(ctx context.Context) (Position, error) {
 	var head headRecord
 	err := a.withMediaChecks().getJSON(ctx, headName, &head)
-	if err == nil && !head.MaintainsStart {
-		a.earlierHeadTime.Store(new(time.Now()))
+	if err == nil {
+		a.recordHeadWriter(head)
 	}
 	return head.Position, err
 }
 
-// putHead first reads the head that it replaces, which is the only trace of an archiver of an earlier release.
+func (a *Archiver) recordHeadWriter(head headRecord) {
+	if !head.MaintainsStart {
+		a.earlierHeadTime.Store(new(time.Now()))
+	}
+}
+
+// putHead first reads the head that it replaces, which is the only trace of an archiver of an earlier release. It
+// keeps a later position that another archiver has written.
 func (a *Archiver) putHead(ctx context.Context, head Position) error {
+	var stored atomic.Pointer[Position]
 	isRead := make(chan struct{})
 	go func() {
 		defer close(isRead)
-		_, _ = a.readHead(ctx)
+		if position, err := a.readHead(ctx); err == nil {
+			stored.Store(&position)
+		}
 	}()
 	wakeup.Wait(ctx, isRead, maxHeadReadDelay)
-	return a.putJSON(ctx, headName, headRecord{Position: head, MaintainsStart: true, IsStartStale: a.earlierHeadTime.Load() != nil})
+	data := a.encodeLaterHead(head, *cmp.Or(stored.Load(), &head))
+	err := objectstore.UpdateObject(ctx, a.objects, headName, data, func(current []byte) []byte {
+		var other headRecord
+		label, records, err := decodeObject(current)
+		if err != nil || !bytes.Equal(label, a.getLabel(headName)) ||
+			visitRecords(headName, records, func(record []byte) error { return json.Unmarshal(record, &other) }) != nil {
+			return data
+		}
+		a.recordHeadWriter(other)
+		return a.encodeLaterHead(head, other.Position)
+	})
+	return recordWrite(headName, data, err)
+}
+
+func (a *Archiver) encodeLaterHead(head, other Position) []byte {
+	if comparePositions(other, head) > 0 {
+		head = other
+	}
+	// The type has no field that fails to marshal.
+	encoded, _ := json.Marshal(headRecord{Position: head, MaintainsStart: true, IsStartStale: a.earlierHeadTime.Load() != nil})
+	return a.encodeObject(headName, txn.AppendBytes(nil, encoded))
 }
 
 // confirmStart ends IsStartStale if the start has been raised from a listing that began at listingTime, after the

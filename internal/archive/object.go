@@ -71,11 +71,7 @@ func (r *repository) putRecords(ctx context.Context, name string, records []byte
 }
 
 func (r *repository) putObject(ctx context.Context, name string, data []byte) error {
-	put := r.objects.Put
-	if name == headName {
-		put = r.objects.Overwrite
-	}
-	return recordWrite(name, data, put(ctx, name, data))
+	return recordWrite(name, data, r.objects.Put(ctx, name, data))
 }
 
 // recordWrite counts data if err, the result of its write, is nil, and otherwise adds name to err.

@@ -41,8 +41,9 @@ type bucket struct {
 	name      string
 	// prefix is empty or ends with a slash.
 	prefix string
-	// versionIDs maps a name to the version that Overwrite last wrote.
+	// versionIDs maps a name to the version that Overwrite last wrote, and entityTags to the ETag of that version.
 	versionIDs     sync.Map
+	entityTags     sync.Map
 	versionWarning sync.Once
 	// lacksConditions is set once the server has said that it does not implement If-None-Match.
 	lacksConditions atomic.Bool
@@ -86,31 +87,39 @@ func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
 	return err
 }
 
-// putVersion returns an empty versionID unless the bucket is versioned.
+// putVersion returns an empty VersionID unless the bucket is versioned.
 func (b *bucket) putVersion(
 	ctx context.Context, name string, data []byte, options minio.PutObjectOptions,
-) (versionID string, err error) {
+) (info minio.UploadInfo, err error) {
 	err = b.runAttempts(ctx, func(ctx context.Context, reportProgress progressFunc) (err error) {
-		versionID, err = b.sendObject(ctx, name, data, options, reportProgress)
+		info, err = b.sendObject(ctx, name, data, options, reportProgress)
 		return err
 	})
-	return versionID, err
+	return info, err
 }
 
 // sendObject is one attempt of putVersion.
 func (b *bucket) sendObject(
 	ctx context.Context, name string, data []byte, options minio.PutObjectOptions, reportProgress progressFunc,
-) (versionID string, err error) {
+) (minio.UploadInfo, error) {
 	options.DisableMultipart, options.SendContentMd5, options.Progress = true, true, reportProgress
-	info, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
-	return info.VersionID, err
+	return b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
 }
 
 func (b *bucket) Overwrite(ctx context.Context, name string, data []byte) error {
-	versionID, err := b.putVersion(ctx, name, data, minio.PutObjectOptions{})
-	// While versioning is suspended, each write replaces the version "null".
-	if err != nil || versionID == "" || versionID == "null" {
+	return b.updateObject(ctx, name, data, func([]byte) []byte { return data })
+}
+
+func (b *bucket) updateObject(ctx context.Context, name string, data []byte, merge func(current []byte) []byte) error {
+	info, err := b.putNextVersion(ctx, name, data, merge)
+	if err != nil {
 		return err
+	}
+	b.entityTags.Store(name, info.ETag)
+	// While versioning is suspended, each write replaces the version "null".
+	versionID := info.VersionID
+	if versionID == "" || versionID == "null" {
+		return nil
 	}
 	if previous, exists := b.versionIDs.Swap(name, versionID); exists && previous != versionID {
 		if err := b.deleteVersion(ctx, name, previous.(string)); err != nil && ctx.Err() == nil {

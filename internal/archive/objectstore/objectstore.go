@@ -14,7 +14,8 @@ var ErrChanged = errors.New("another process has replaced the object")
 type Store interface {
 	// Put creates or replaces an object, atomically and durably.
 	Put(ctx context.Context, name string, data []byte) error
-	// Overwrite is Put for an object that changes often. A versioned bucket does not keep its earlier versions.
+	// Overwrite is Put for an object that changes often. A versioned bucket does not keep its earlier versions. In a
+	// bucket with conditional writes, an abandoned request does not undo a later Overwrite.
 	Overwrite(ctx context.Context, name string, data []byte) error
 	// Replace is Put for an object whose content is previous. Otherwise its error matches ErrChanged or fs.ErrNotExist.
 	Replace(ctx context.Context, name string, previous, data []byte) error

@@ -152,6 +152,7 @@ func (s *Server) applyRequest(
 		s.putCount++
 		s.objects[key] = append(versions, version{id: strconv.Itoa(s.putCount), data: content})
 		header.Set("X-Amz-Version-Id", strconv.Itoa(s.putCount))
+		header.Set("ETag", strconv.Quote(strconv.Itoa(s.putCount)))
 		return http.StatusOK, nil
 	case http.MethodDelete:
 		id := query.Get("versionId")
