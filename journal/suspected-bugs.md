@@ -2,7 +2,6 @@
 
 Models noted these while reading the code or in runs under load. None is diagnosed.
 
-- The deletion of an archive's last segment in a bucket sometimes goes unnoticed, which fails `TestBucketRestoresByTimeAndRefusesDamage`. An abandoned write of `head` may execute late.
 - One follower with a slow disk once delayed large commits by 1.3 s, and a third of them failed.
 - 500 concurrent large JSON commits to the sequencer's node change the epoch on three shared cores.
 - A damaged record of an archive's writer may block every erasure.
