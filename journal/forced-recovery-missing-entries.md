@@ -10,7 +10,9 @@
 
 That discards commits, so the leader waits until a quorum of the partition's replicas runs, and all running ones have been forced, have found a possible loss and have applied their logs. It still refuses if a running store has applied a later batch. Sequences can now go back, so a store ignores a reported state of an earlier history.
 
-**What remains, by reasoning.** The survivor's last entries, which it has but does not know to be committed, are discarded too. If the commit log needs no forced recovery while a queue partition and every copy of a shard lose entries, no new history starts: the command fails, and that shard stays unreadable.
+The survivor's last entries, which it does not know to be committed, [are kept](forced-recovery-unapplied-entries.md).
+
+**What remains, by reasoning.** If the commit log needs no forced recovery while a queue partition and every copy of a shard lose entries, no new history starts: the command fails, and that shard stays unreadable.
 
 **Tests.** `TestForcedRecoveryDiscardsBatchesWithoutEntries`, whose case ended with exit code 7 before. `TestNewHistoryHidesDiscardedBatches` and `TestBatchesAreDiscardedOnlyIfNoRunningReplicaCanGetTheirEntries`.
 

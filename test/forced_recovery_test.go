@@ -20,6 +20,10 @@ import (
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/platform"
+	"github.com/seqkv/seqkv/internal/store/bundled"
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
 	"github.com/seqkv/seqkv/test/proxy"
@@ -331,6 +335,26 @@ func TestRefusedRecoveryLetsMissingReplicaReturn(t *testing.T) {
 	requireKeyCount(t, cluster, "z/", recoveryKeyCount)
 }
 
+// waitForQueueLeader waits until isExpected says whether one of stores leads partition 1.
+func waitForQueueLeader(t *testing.T, cluster *harness.Cluster, stores []*devcluster.Process, isExpected bool) {
+	t.Helper()
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		hasLeader := false
+		for _, store := range stores {
+			description, err := bundled.NewOperator(&wire.Endpoint{}, []string{cluster.GetAdvertisedAddress(store)}).Describe(ctx)
+			if err != nil {
+				return err
+			}
+			replica := topology.FindReplicaReport(description.Reports[0], 1)
+			hasLeader = hasLeader || (replica.GetIsCurrent() && consensus.Role(replica.Role) == consensus.RoleLeader)
+		}
+		if hasLeader != isExpected {
+			return fmt.Errorf("partition 1 has a leader: %t, expected %t", hasLeader, isExpected)
+		}
+		return nil
+	}))
+}
+
 // The commit log survives with batches whose entries no queue replica and no storage has.
 func TestForcedRecoveryDiscardsBatchesWithoutEntries(t *testing.T) {
 	t.Parallel()
@@ -339,12 +363,15 @@ func TestForcedRecoveryDiscardsBatchesWithoutEntries(t *testing.T) {
 	}})
 	survivor := cluster.Stores[2]
 	// With a dedicated log, all entries go to partition 1, which shares the last three stores with the shard.
+	// Without the fourth store, an entry needs the log of the sixth, which does not record that the last is committed.
+	heal := cluster.Network.AddRule(harness.NewIsolationRule(cluster.Stores[3].Name))
+	waitForQueueLeader(t, cluster, cluster.Stores[4:], true)
 	kept := commitKeys(t, cluster, "kept/")
-	// Without the fourth store, an entry needs the log of the sixth, which then knows that the earlier ones are committed.
-	cluster.Stores[3].Kill()
-	commitKeys(t, cluster, "unspecified/")
-	require.NoError(t, cluster.WaitForRecovery(t.Context()))
 	cluster.Stores[5].Kill()
+	// The lost entries have a later term.
+	waitForQueueLeader(t, cluster, cluster.Stores[4:5], false)
+	heal()
+	waitForQueueLeader(t, cluster, cluster.Stores[3:5], true)
 	commitKeys(t, cluster, "lost/")
 	// Without the first store, a commit needs the log of survivor.
 	cluster.Stores[0].Kill()

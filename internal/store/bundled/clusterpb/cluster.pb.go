@@ -1092,8 +1092,13 @@ type ReplicaReport struct {
 	RecoveryObstacle string `protobuf:"bytes,42,opt,name=recovery_obstacle,json=recoveryObstacle,proto3" json:"recovery_obstacle,omitempty"`
 	// Set by a replica of partition 0 that is not current: an upper bound of the sequences of the batches in its log.
 	MaxLoggedSequence *uint64 `protobuf:"varint,43,opt,name=max_logged_sequence,json=maxLoggedSequence,proto3,oneof" json:"max_logged_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set by the leader of partition 0 before it discards a batch: the last span of each term of the queue partition that
+	// lacks the batch's entries, through that batch. They prove which unapplied entries of a replica are committed.
+	DecidedSpans []*pb.Span `protobuf:"bytes,44,rep,name=decided_spans,json=decidedSpans,proto3" json:"decided_spans,omitempty"`
+	// Set by an abandoned replica: Span.committed of the last of decided_spans, once entry_count reflects them all.
+	ObservedRecord *pb.Guard `protobuf:"bytes,45,opt,name=observed_record,json=observedRecord,proto3" json:"observed_record,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1250,6 +1255,20 @@ func (x *ReplicaReport) GetMaxLoggedSequence() uint64 {
 		return *x.MaxLoggedSequence
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetDecidedSpans() []*pb.Span {
+	if x != nil {
+		return x.DecidedSpans
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetObservedRecord() *pb.Guard {
+	if x != nil {
+		return x.ObservedRecord
+	}
+	return nil
 }
 
 // ImportReport is the progress of a shard copy.
@@ -3288,7 +3307,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"n\n" +
 	"\x04Loss\x12.\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x04rows\x126\n" +
-	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xb4\x05\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xad\x06\n" +
 	"\rReplicaReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -3312,7 +3331,9 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"entryCount\x12!\n" +
 	"\fis_abandoned\x18) \x01(\bR\visAbandoned\x12+\n" +
 	"\x11recovery_obstacle\x18* \x01(\tR\x10recoveryObstacle\x123\n" +
-	"\x13max_logged_sequence\x18+ \x01(\x04H\x01R\x11maxLoggedSequence\x88\x01\x01B\x11\n" +
+	"\x13max_logged_sequence\x18+ \x01(\x04H\x01R\x11maxLoggedSequence\x88\x01\x01\x128\n" +
+	"\rdecided_spans\x18, \x03(\v2\x13.seqkv.wire.v1.SpanR\fdecidedSpans\x12=\n" +
+	"\x0fobserved_record\x18- \x01(\v2\x14.seqkv.wire.v1.GuardR\x0eobservedRecordB\x11\n" +
 	"\x0f_released_countB\x16\n" +
 	"\x14_max_logged_sequence\"c\n" +
 	"\fImportReport\x120\n" +
@@ -3557,10 +3578,12 @@ var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(*ChangeRequest)(nil),   // 38: seqkv.cluster.v1.ChangeRequest
 	(*Description)(nil),     // 39: seqkv.cluster.v1.Description
 	(*pb.State)(nil),        // 40: seqkv.wire.v1.State
-	(*pb.Error)(nil),        // 41: seqkv.wire.v1.Error
-	(*pb.ReadRequest)(nil),  // 42: seqkv.wire.v1.ReadRequest
-	(*pb.Row)(nil),          // 43: seqkv.wire.v1.Row
-	(*pb.ReadResult)(nil),   // 44: seqkv.wire.v1.ReadResult
+	(*pb.Span)(nil),         // 41: seqkv.wire.v1.Span
+	(*pb.Guard)(nil),        // 42: seqkv.wire.v1.Guard
+	(*pb.Error)(nil),        // 43: seqkv.wire.v1.Error
+	(*pb.ReadRequest)(nil),  // 44: seqkv.wire.v1.ReadRequest
+	(*pb.Row)(nil),          // 45: seqkv.wire.v1.Row
+	(*pb.ReadResult)(nil),   // 46: seqkv.wire.v1.ReadResult
 }
 var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: seqkv.cluster.v1.Partition.placement:type_name -> seqkv.cluster.v1.Placement
@@ -3581,41 +3604,43 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	14, // 15: seqkv.cluster.v1.PartialCopy.skipped:type_name -> seqkv.cluster.v1.Loss
 	13, // 16: seqkv.cluster.v1.Loss.rows:type_name -> seqkv.cluster.v1.KeyRange
 	13, // 17: seqkv.cluster.v1.Loss.outcomes:type_name -> seqkv.cluster.v1.KeyRange
-	6,  // 18: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
-	6,  // 19: seqkv.cluster.v1.StoredPosition.extents:type_name -> seqkv.cluster.v1.Extent
-	8,  // 20: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
-	40, // 21: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
-	15, // 22: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
-	6,  // 23: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
-	16, // 24: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
-	0,  // 25: seqkv.cluster.v1.Report.readiness:type_name -> seqkv.cluster.v1.Readiness
-	14, // 26: seqkv.cluster.v1.Report.loss:type_name -> seqkv.cluster.v1.Loss
-	19, // 27: seqkv.cluster.v1.Report.replays:type_name -> seqkv.cluster.v1.ReplayReport
-	17, // 28: seqkv.cluster.v1.Report.stored_position:type_name -> seqkv.cluster.v1.StoredPosition
-	6,  // 29: seqkv.cluster.v1.ReplayReport.extent:type_name -> seqkv.cluster.v1.Extent
-	13, // 30: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
-	21, // 31: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
-	41, // 32: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
-	40, // 33: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
-	25, // 34: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
-	27, // 35: seqkv.cluster.v1.Vote.filters:type_name -> seqkv.cluster.v1.BatchFilter
-	42, // 36: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
-	30, // 37: seqkv.cluster.v1.SharedRanges.ranges:type_name -> seqkv.cluster.v1.SharedRange
-	43, // 38: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
-	44, // 39: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
-	1,  // 40: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
-	6,  // 41: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
-	2,  // 42: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
-	6,  // 43: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
-	6,  // 44: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
-	6,  // 45: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
-	8,  // 46: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
-	18, // 47: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	41, // 18: seqkv.cluster.v1.ReplicaReport.decided_spans:type_name -> seqkv.wire.v1.Span
+	42, // 19: seqkv.cluster.v1.ReplicaReport.observed_record:type_name -> seqkv.wire.v1.Guard
+	6,  // 20: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
+	6,  // 21: seqkv.cluster.v1.StoredPosition.extents:type_name -> seqkv.cluster.v1.Extent
+	8,  // 22: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
+	40, // 23: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
+	15, // 24: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
+	6,  // 25: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
+	16, // 26: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
+	0,  // 27: seqkv.cluster.v1.Report.readiness:type_name -> seqkv.cluster.v1.Readiness
+	14, // 28: seqkv.cluster.v1.Report.loss:type_name -> seqkv.cluster.v1.Loss
+	19, // 29: seqkv.cluster.v1.Report.replays:type_name -> seqkv.cluster.v1.ReplayReport
+	17, // 30: seqkv.cluster.v1.Report.stored_position:type_name -> seqkv.cluster.v1.StoredPosition
+	6,  // 31: seqkv.cluster.v1.ReplayReport.extent:type_name -> seqkv.cluster.v1.Extent
+	13, // 32: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
+	21, // 33: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
+	43, // 34: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
+	40, // 35: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
+	25, // 36: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
+	27, // 37: seqkv.cluster.v1.Vote.filters:type_name -> seqkv.cluster.v1.BatchFilter
+	44, // 38: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
+	30, // 39: seqkv.cluster.v1.SharedRanges.ranges:type_name -> seqkv.cluster.v1.SharedRange
+	45, // 40: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
+	46, // 41: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
+	1,  // 42: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
+	6,  // 43: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
+	2,  // 44: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
+	6,  // 45: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
+	6,  // 46: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
+	6,  // 47: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
+	8,  // 48: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
+	18, // 49: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_cluster_proto_init() }

@@ -375,6 +375,24 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 		tmpVal := *rhs
 		r.MaxLoggedSequence = &tmpVal
 	}
+	if rhs := m.DecidedSpans; rhs != nil {
+		tmpContainer := make([]*pb.Span, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *pb.Span }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*pb.Span)
+			}
+		}
+		r.DecidedSpans = tmpContainer
+	}
+	if rhs := m.ObservedRecord; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *pb.Guard }); ok {
+			r.ObservedRecord = vtpb.CloneVT()
+		} else {
+			r.ObservedRecord = proto.Clone(rhs).(*pb.Guard)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1619,6 +1637,34 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		return false
 	}
 	if p, q := this.MaxLoggedSequence, that.MaxLoggedSequence; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if len(this.DecidedSpans) != len(that.DecidedSpans) {
+		return false
+	}
+	for i, vx := range this.DecidedSpans {
+		vy := that.DecidedSpans[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &pb.Span{}
+			}
+			if q == nil {
+				q = &pb.Span{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*pb.Span) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
+	if equal, ok := interface{}(this.ObservedRecord).(interface{ EqualVT(*pb.Guard) bool }); ok {
+		if !equal.EqualVT(that.ObservedRecord) {
+			return false
+		}
+	} else if !proto.Equal(this.ObservedRecord, that.ObservedRecord) {
 		return false
 	}
 	if this.AppliedIndex != that.AppliedIndex {
@@ -3523,6 +3569,56 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.ObservedRecord != nil {
+		if vtmsg, ok := interface{}(m.ObservedRecord).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ObservedRecord)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xea
+	}
+	if len(m.DecidedSpans) > 0 {
+		for iNdEx := len(m.DecidedSpans) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.DecidedSpans[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.DecidedSpans[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.MaxLoggedSequence != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxLoggedSequence))
@@ -5929,6 +6025,28 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	}
 	if m.MaxLoggedSequence != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MaxLoggedSequence))
+	}
+	if len(m.DecidedSpans) > 0 {
+		for _, e := range m.DecidedSpans {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.ObservedRecord != nil {
+		if size, ok := interface{}(m.ObservedRecord).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ObservedRecord)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AppliedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
@@ -9106,6 +9224,92 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MaxLoggedSequence = &v
+		case 44:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecidedSpans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DecidedSpans = append(m.DecidedSpans, &pb.Span{})
+			if unmarshal, ok := interface{}(m.DecidedSpans[len(m.DecidedSpans)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.DecidedSpans[len(m.DecidedSpans)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 45:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedRecord", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ObservedRecord == nil {
+				m.ObservedRecord = &pb.Guard{}
+			}
+			if unmarshal, ok := interface{}(m.ObservedRecord).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ObservedRecord); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
@@ -16026,6 +16230,92 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MaxLoggedSequence = &v
+		case 44:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecidedSpans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DecidedSpans = append(m.DecidedSpans, &pb.Span{})
+			if unmarshal, ok := interface{}(m.DecidedSpans[len(m.DecidedSpans)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.DecidedSpans[len(m.DecidedSpans)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 45:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedRecord", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ObservedRecord == nil {
+				m.ObservedRecord = &pb.Guard{}
+			}
+			if unmarshal, ok := interface{}(m.ObservedRecord).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ObservedRecord); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)

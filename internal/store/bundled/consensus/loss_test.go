@@ -42,3 +42,20 @@ func TestPartlyCopiedLogCountsTowardEmptyQuorum(t *testing.T) {
 		require.ErrorContains(t, node.checkReady(), "incomplete logs")
 	}
 }
+
+func TestRecoveringReplicaCommitsOnlyPrefixOfCommittedTerm(t *testing.T) {
+	s, leader, followers := startGroup(1, 3, "")
+	s.commitEntry()
+	s.runFor(time.Second)
+	survivor := followers[0]
+	for _, node := range []*simulatedNode{leader, followers[1], survivor} {
+		s.stopNode(node, true)
+	}
+	s.startNode(survivor)
+	last := survivor.log.getLastPosition()
+	require.Less(t, survivor.commit, last.index)
+	survivor.observeCommitted(position{term: last.term + 1, index: last.index + 1})
+	require.Less(t, survivor.commit, last.index, "a later leader may have replaced the entry")
+	survivor.observeCommitted(position{term: last.term, index: last.index + 1})
+	require.Equal(t, last.index, survivor.commit)
+}

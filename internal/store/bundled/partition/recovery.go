@@ -34,12 +34,19 @@ type recoveryState struct {
 	// abandonTime is when the replica last asked for the replacement of its partition, or nil. The request expires, so
 	// that it ends if the missing replicas return first.
 	abandonTime atomic.Pointer[time.Time]
+	// decidedSpans and observedRecord are the fields of ReplicaReport with these names, or nil.
+	decidedSpans   atomic.Pointer[[]*pb.Span]
+	observedRecord atomic.Pointer[pb.Guard]
 }
 
 func (s *recoveryState) addRecoveryToReport(report *clusterpb.ReplicaReport, now time.Time) {
 	if obstacle := s.obstacle.Load(); obstacle != nil {
 		report.RecoveryObstacle = *obstacle
+		if spans := s.decidedSpans.Load(); spans != nil {
+			report.DecidedSpans = *spans
+		}
 	}
+	report.ObservedRecord = s.observedRecord.Load()
 	abandonTime := s.abandonTime.Load()
 	report.IsAbandoned = abandonTime != nil && now.Sub(*abandonTime) < timing.AttemptTimeout
 }
@@ -112,10 +119,11 @@ func (r *Replica) forceRecovery(ctx context.Context) error {
 		if topology.IsRemoved(topology.FindPartition(cluster.GetView().Topology, r.partition)) {
 			return nil
 		}
-		// The entry count of an abandoned replica is final.
+		// An abandoned replica gets no entries from its peers.
 		if status := r.Log.GetStatus(); errors.Is(err, consensus.ErrLossRefused) &&
 			r.applied.GetValue() >= status.CommitIndex {
 			r.abandonTime.Store(new(time.Now()))
+			r.observeDecidedSpans()
 		}
 		reason := err
 		if reason == nil {
@@ -129,6 +137,23 @@ func (r *Replica) forceRecovery(ctx context.Context) error {
 		} else if !wakeup.Sleep(ctx, membership.TickInterval) {
 			return r.describeFailedRecovery(reason)
 		}
+	}
+}
+
+// observeDecidedSpans applies the local entries that the leader of the commit log proves to be committed. A replica
+// learns of a commit only after it has synced the entry, so it restarts without that knowledge of its last ones.
+func (r *Replica) observeDecidedSpans() {
+	view := r.config.Cluster.GetView()
+	var last *pb.Guard
+	var committedIndex uint64
+	for _, span := range topology.FindReplicaReport(view.Reports[view.GetLeader(0).Name], 0).GetDecidedSpans() {
+		if span.Partition == r.partition {
+			last = span.Committed
+			committedIndex = max(committedIndex, r.Log.ObserveCommitted(last.GetIndex(), last.GetTerm()))
+		}
+	}
+	if last != nil && r.applied.GetValue() >= committedIndex {
+		r.observedRecord.Store(last)
 	}
 }
 

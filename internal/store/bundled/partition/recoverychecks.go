@@ -105,6 +105,7 @@ func (r *Replica) excludeIncompleteBatches(state *pb.State, view *membership.Vie
 	}
 	sequence := slices.Min(append(collectShardSequences(view, state.Recovery), state.Sequence))
 	sequence = max(sequence, r.GetStart(clusterpb.StreamRequest_KIND_BATCHES))
+	decidedSpans := make(map[uint32][]*pb.Span)
 	for len(entryCounts) > 0 && sequence < state.Sequence {
 		chunk, err := r.readChunk(&r.batches, sequence)
 		if chunk == nil {
@@ -116,12 +117,18 @@ func (r *Replica) excludeIncompleteBatches(state *pb.State, view *membership.Vie
 				return err
 			}
 			for _, span := range batch.Spans {
+				spans := appendDecidedSpan(decidedSpans[span.Partition], span)
+				decidedSpans[span.Partition] = spans
 				if count, isShort := entryCounts[span.Partition]; !isShort || span.Start+uint64(span.Count) <= count {
 					continue
 				} else if !isAbandonedByAll(view, span.Partition) {
 					return fmt.Errorf("batch %d needs entries of queue partition %d that no running store has; %s. "+
 						"Otherwise force the recovery of that partition too, which discards the batch, or restore a backup",
 						batch.Sequence, span.Partition, adviceAfterFence)
+				} else if span.Committed != nil && !isObservedByAll(view, span) {
+					r.decidedSpans.Store(&spans)
+					return fmt.Errorf("the replicas of queue partition %d have not checked their logs for the entries of "+
+						"batch %d; restart them if this persists", span.Partition, batch.Sequence)
 				}
 				// The discarded batches may have expired keys.
 				state.Sequence, state.Version, state.ExpiredThrough = batch.Sequence-1, batch.FirstVersion-1, 0
@@ -131,6 +138,29 @@ func (r *Replica) excludeIncompleteBatches(state *pb.State, view *membership.Vie
 		sequence += uint64(len(chunk.Entries))
 	}
 	return nil
+}
+
+// appendDecidedSpan adds span to spans, which keeps only the last one of each term.
+func appendDecidedSpan(spans []*pb.Span, span *pb.Span) []*pb.Span {
+	if span.Committed == nil {
+		return spans
+	}
+	if count := len(spans); count > 0 && spans[count-1].Committed.Term == span.Committed.Term {
+		spans = spans[:count-1]
+	}
+	return append(spans, span)
+}
+
+// isObservedByAll reports whether each abandoned replica of the partition of span has applied the entries that span
+// and its predecessors prove to be committed.
+func isObservedByAll(view *membership.View, span *pb.Span) bool {
+	for _, report := range view.Reports {
+		replica := topology.FindReplicaReport(report, span.Partition)
+		if replica.GetIsAbandoned() && !replica.ObservedRecord.EqualVT(span.Committed) {
+			return false
+		}
+	}
+	return true
 }
 
 // isAbandonedByAll reports whether a quorum of the replicas of partition runs, and none of them will get more entries.

@@ -48,10 +48,12 @@ func (s *Set) reportReplica(
 		IsCurrent: readyErr == nil,
 
 		LacksQuorum: status.LacksQuorum, HasEmptyQuorum: status.HasEmptyQuorum,
-		LogBytes: uint64(status.DiskBytes), EntryCount: local.entries.published.GetValue(),
+		LogBytes: uint64(status.DiskBytes),
 	}
 	replicaReport.AppliedIndex, replicaReport.IsDiskStalled = local.applied.GetValue(), status.IsDiskStalled
+	// In this order, EntryCount reflects ObservedRecord.
 	local.addRecoveryToReport(replicaReport, now)
+	replicaReport.EntryCount = local.entries.published.GetValue()
 	if local.partition == 0 && readyErr != nil {
 		replicaReport.MaxLoggedSequence = new(local.computeMaxLoggedSequence(status.LastIndex))
 	}
