@@ -149,6 +149,19 @@ func TestLargeReadLeavesEndpointWithSlowLink(t *testing.T) {
 	})
 }
 
+// The reply takes 4 s on the link to each endpoint, and the first call must succeed.
+func TestFirstLargeReadSucceedsOverSeparateSlowLinks(t *testing.T) {
+	t.Parallel()
+	database, get := newLargeRead()
+	tested := library{name: "go"}
+	address := startSlowLink(openListener(t), serve(t, tested, security.Policy{}, database), 4*time.Second)
+	remote, err := client.Dial(t.Context(), client.Config{Endpoints: []string{address, address}})
+	require.NoError(t, err)
+	defer remote.Close()
+	_, err = remote.Read(t.Context(), txn.ReadRequest{Keys: get.encodeKeys()})
+	require.NoError(t, err)
+}
+
 // A node that is cut off from the stores answers no commit, but still issues transaction IDs.
 func TestClientLeavesNodeThatOnlyIssuesIDs(t *testing.T) {
 	t.Parallel()
