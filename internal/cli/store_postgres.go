@@ -49,7 +49,8 @@ func addPostgresFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 			})
 		}
 		// Without a cluster ID, this endpoint does not keep a new gateway from creating its schema.
-		anonymous := &wire.Endpoint{Name: config.Name, ClientTLS: settings.endpoint.ClientTLS}
+		// Its address distinguishes it from a client.
+		anonymous := &wire.Endpoint{Name: config.Name, Address: config.Address, ClientTLS: settings.endpoint.ClientTLS}
 		config.FetchClusterID = func(ctx context.Context, address string) string {
 			conn, err := anonymous.Dial(ctx, address, store.Service)
 			if err != nil {

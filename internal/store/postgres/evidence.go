@@ -22,12 +22,17 @@ import (
 const hostComparisonInterval = 5 * time.Second
 
 // noteDecision updates lastDecision if head, which s has confirmed, has more outcomes or versions than previous.
-// Other records are no evidence, so that a cluster can return from a server on which it decided nothing.
+// Other records are no evidence, so that a cluster can return from a server on which it decided nothing. Nor is the
+// version of an expiry, until a client can have seen it.
 func (g *Gateway) noteDecision(s *session, previous *pb.State, head *logRecord) {
-	if head.state.Version != previous.Version || store.GetCursor(head.state, 0) != store.GetCursor(previous, 0) {
-		g.lastDecision.Store(&pb.ConfirmedRecord{
+	hasOutcomes := store.GetCursor(head.state, 0) != store.GetCursor(previous, 0)
+	if hasOutcomes || head.state.Version != previous.Version {
+		g.lastChange.Store(&pb.ConfirmedRecord{
 			Position: head.position, Token: head.token, ServerStartTime: s.server.startTime, Version: head.state.Version,
 		})
+	}
+	if hasOutcomes || g.hasHadClient.Load() {
+		g.lastDecision.Store(g.lastChange.Load())
 	}
 }
 
@@ -46,6 +51,10 @@ func convertRecord(record *pb.ConfirmedRecord) *confirmedRecord {
 // CheckHello returns nil if the primary has what the sender of hello has received from any gateway. Otherwise it
 // marks the server, which stops all gateways.
 func (g *Gateway) CheckHello(hello *pb.Hello) error {
+	// Only another gateway has an address.
+	if hello.Address == "" {
+		g.hasHadClient.Store(true)
+	}
 	if hello.ClusterId != g.clusterID {
 		return nil
 	}

@@ -5,12 +5,16 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/pgcluster"
+	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 )
@@ -142,4 +146,56 @@ func TestGatewayWithoutDecisionOnMarkedServerMarksNoOther(t *testing.T) {
 
 	f.servers.GetPrimary().Kill()
 	require.Equal(t, f.batch.LastVersion, f.Read(openGateway(t, f.config, "returned"), &pb.ReadRequest{}).Version)
+}
+
+// expireKeyOnStaleStandby lets a gateway expire a key on a wrongly promoted server. The gateway accepts hello, if that
+// is not nil, after the expiry. Then the primary returns, and the result is that of a gateway's start on it.
+func expireKeyOnStaleStandby(t *testing.T, hello *pb.Hello) error {
+	t.Parallel()
+	servers := pgtest.StartCluster(t)
+	intact, promoted, other := servers.GetPrimary(), servers.GetStandbys()[0], servers.GetStandbys()[1]
+	f := &faultFixture{t: t, servers: servers, config: newConfig(servers)}
+	f.Driver = storetest.NewDriver(t, openGateways(t, f.config, 1))
+	expireTime := f.Backends[0].Now() + time.Hour.Microseconds()
+	deadlines := f.PutDeadlines(1, expireTime)
+	waitForCondition(t, promoted, fmt.Sprintf("SELECT max(sequence) = 1 FROM %s.log_0", f.config.Schema))
+	promoted.Kill()
+	staleState := f.State.CloneVT()
+	f.Apply(f.NewWinner(storetest.Put("key", "lost")))
+	f.closeGateways()
+	intact.Kill()
+	other.Kill()
+	require.NoError(t, promoted.Start(t.Context()))
+	require.NoError(t, servers.PromoteUnchecked(t.Context(), promoted))
+	f.allowCommits(promoted)
+
+	gateway := openGateway(t, f.config, "restarted")
+	f.Backends, f.State = []store.Backend{gateway}, staleState
+	f.ExpireKeys(deadlines, expireTime)
+	if hello != nil {
+		require.NoError(t, gateway.CheckHello(hello))
+	}
+	f.Read(gateway, &pb.ReadRequest{})
+	require.NoError(t, gateway.refreshMembership(t.Context()))
+	require.NoError(t, gateway.Close())
+
+	// The wrong server now answers as its standby would.
+	promoted.Kill()
+	require.NoError(t, os.WriteFile(filepath.Join(promoted.DataDirectory, "standby.signal"), nil, 0o644))
+	require.NoError(t, promoted.Start(t.Context()))
+	require.NoError(t, intact.Start(t.Context()))
+	require.NoError(t, other.Start(t.Context()))
+	returned, err := Open(t.Context(), f.config)
+	if err == nil {
+		require.NoError(t, returned.Close())
+	}
+	return err
+}
+
+func TestExpiryWithoutClientMarksNoOtherServer(t *testing.T) {
+	require.NoError(t, expireKeyOnStaleStandby(t, nil))
+}
+
+func TestExpiryThatClientCanHaveSeenIsEvidence(t *testing.T) {
+	require.ErrorIs(t, expireKeyOnStaleStandby(t, &pb.Hello{Name: "node"}), errLostCommits)
 }

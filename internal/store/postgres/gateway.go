@@ -143,8 +143,10 @@ type Gateway struct {
 	newestConfirmed atomic.Pointer[confirmedRecord]
 	// markedStartTime identifies the last run of a server that this gateway has used and then found marked.
 	markedStartTime atomic.Int64
-	// lastDecision is the last head with which an outcome or a version was confirmed, or nil.
-	lastDecision atomic.Pointer[pb.ConfirmedRecord]
+	// lastChange is the last head with which an outcome or a version was confirmed, or nil. lastDecision follows it,
+	// except for expiries while hasHadClient is false.
+	lastChange, lastDecision atomic.Pointer[pb.ConfirmedRecord]
+	hasHadClient             atomic.Bool
 	// serverRuns are those of the last server that had newestConfirmed.
 	serverRuns atomic.Pointer[[]serverRun]
 	// clusterMember is the first result of Config.FindClusterMember that was not nil.
