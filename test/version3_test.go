@@ -4,12 +4,16 @@ package test
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/knownissue"
+	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/test/harness"
 )
 
@@ -101,4 +105,27 @@ func TestUpgradeOfVersion3WithoutFinalization(t *testing.T) {
 		return err
 	}))
 	require.Positive(t, read(t, c.Clients[0], "key").Items[0].ExpireTime)
+}
+
+func TestKnownIssueTTLBeforeFinalizationIsInvalidArgument(t *testing.T) {
+	t.Parallel()
+	c := startVersion3Cluster(t, devcluster.Options{})
+	c.writeRows()
+	c.reopenWith(c.newBinary)
+	db := c.Clients[0].DB
+	var symptom error
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		_, err := db.Commit(ctx, &txn.Transaction{
+			ID: db.NewID(), Mutations: []txn.Mutation{{Kind: txn.MutationPut, Key: []byte("key"), TTL: time.Hour}},
+		})
+		require.Error(t, err)
+		if errors.Is(err, txn.ErrInvalidArgument) {
+			require.ErrorContains(t, err, "a TTL requires cluster version 4")
+			symptom = err
+		} else if !errors.Is(err, txn.ErrIncompatible) {
+			return err
+		}
+		return nil
+	}))
+	knownissue.ExpectFailure(t, "suspect-32", symptom)
 }

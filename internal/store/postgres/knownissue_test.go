@@ -5,6 +5,7 @@ package postgres
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,4 +81,30 @@ func TestKnownIssueEmptyServerAtTheOnlyAddressStartsANewCluster(t *testing.T) {
 		symptom = fmt.Errorf("gateway serves the new cluster %s", actual)
 	}
 	knownissue.ExpectFailure(t, "postgres-empty-server", symptom)
+}
+
+// A locked row stands for the time that the delete of tens of millions of rows takes.
+func TestKnownIssueLongRangeDeleteRefusesOtherCommits(t *testing.T) {
+	t.Parallel()
+	servers := pgtest.StartCluster(t)
+	config := newConfig(servers)
+	config.MemoryBytes, config.timing = 2<<20, fastTiming
+	d := storetest.NewDriver(t, openGateways(t, config, 1))
+	d.Apply(d.NewWinner(storetest.Put("deleted", "value")))
+	waitForFlush(t, d)
+	defer holdTransaction(t, servers.GetPrimary(), fmt.Sprintf("SELECT FROM %s.rows FOR UPDATE", config.Schema))()
+	d.Apply(d.NewWinner(storetest.DeleteRange("d", "e")))
+	var symptom error
+	for index := 0; index < 32 && symptom == nil; index++ {
+		winner := d.NewWinner(storetest.Put(fmt.Sprint(index), strings.Repeat("v", 64<<10)))
+		symptom = storetest.WaitForCallback(func(done func(error)) {
+			d.Backends[0].Enqueue(txn.EncodeEntry(&winner.Transaction, 1), done)
+		})
+		if symptom == nil {
+			require.NoError(t, d.Commit(d.Backends[0], d.Decide(winner)))
+		} else {
+			require.ErrorIs(t, symptom, txn.ErrOverloaded)
+		}
+	}
+	knownissue.ExpectFailure(t, "suspect-29", symptom)
 }

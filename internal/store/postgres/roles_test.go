@@ -60,3 +60,15 @@ func TestReaderOfRowsCanReadAddedSequence(t *testing.T) {
 	openGateway(t, config, "upgraded")
 	execute(t, primary, "SET ROLE reader; TABLE %s.outcome_floor", config.Schema)
 }
+
+func TestMembersNeedNoSignalPrivilegeUnlessOneHangs(t *testing.T) {
+	t.Parallel()
+	primary, first, second := createMemberRoles(t)
+	execute(t, primary, "REVOKE pg_signal_backend FROM game")
+	owner := openGateway(t, first, "first")
+	waitForCondition(t, primary, "SELECT owner = 'first' FROM "+first.Schema+".checkpoint")
+	successor := openGateway(t, second, "second")
+	require.NoError(t, owner.Close())
+	waitForCondition(t, primary, "SELECT owner = 'second' FROM "+second.Schema+".checkpoint")
+	waitForReady(t, successor)
+}
