@@ -11,7 +11,7 @@ The parts of suspect-32 that concern the API. Noted by models in single runs, an
 
 Each of these tests failed before its fix.
 
-A TTL at cluster version 3 gets `INVALID_ARGUMENT`, with a message that names `upgrade finalize`; `test/version3_test.go` runs that case. The reason stays, and the table of errors now has it. No release counts `INCOMPATIBLE` as the refusal of a commit, so it would turn "no effect" into an unknown outcome over RESP.
+A TTL at cluster version 3 gets `INVALID_ARGUMENT`, with a message that names `upgrade finalize`; `TestKnownIssueTTLBeforeFinalizationIsInvalidArgument` shows it. That stays open. No release counts `INCOMPATIBLE` as the refusal of a commit, so it would turn "no effect" into an unknown outcome over RESP.
 
 A node of the first release ignores the TTL that a later `Dial` sends, because it does not know the field. This release does not support running with that one.
 

@@ -13,4 +13,5 @@ the new objects too, because their `pg_dump` would otherwise fail after an upgra
 
 **Tests.** `TestClaimEndsFlushOfOtherRole`, `TestRelationsOfOneMemberAreUsableByAnother`, `TestReaderOfRowsCanReadAddedSequence`.
 
-**Cost.** None known.
+**Cost.** None known. Without `pg_signal_backend`, gateways work as in 90a87b3 (`TestMembersNeedNoSignalPrivilegeUnlessOneHangs`).
+PostgreSQL has no other way to end the session of another role.

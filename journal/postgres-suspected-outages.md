@@ -11,7 +11,7 @@ Found by a model's review of the code. All were tried on real servers.
 **Fix.** The owner's heartbeat has the number of rows that it has deleted, and its growth counts too. `TestAdvancingRangeDeleteIsNoStall`.
 
 **Limit.** Later batches still wait in memory, and are refused as overload beyond its limit. The checkpoint cannot pass an unfinished
-delete, because gateways of earlier releases would then serve its rows.
+delete, because gateways of earlier releases would then serve its rows. `TestKnownIssueLongRangeDeleteRefusesOtherCommits` shows it.
 
 ## A start read the whole log
 

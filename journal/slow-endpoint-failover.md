@@ -23,9 +23,10 @@ An estimate from the rate was rejected, because RESP does not announce the size 
 waits for the whole reply, and each of its calls has its own connection.
 
 **Tests.** `TestLargeReadLeavesEndpointWithSlowLink`, `TestLargeReadDoesNotWaitForOneSlowLink`,
-`TestLargeReadSucceedsIfEveryLinkIsSlow`, `TestSnapshotReadsLargeReplyOverSlowLink` and
-`TestRefusalOfHedgedCommitIsNotFinal`.
+`TestLargeReadSucceedsIfEveryLinkIsSlow`, `TestFirstLargeReadSucceedsOverSeparateSlowLinks`,
+`TestSnapshotReadsLargeReplyOverSlowLink` and `TestRefusalOfHedgedCommitIsNotFinal`.
 
 **Cost.** On a shared link, each hedge delays the reply by about 0.25 s. With two endpoints, a reply of 3.8 s took
 4.3 s. By that arithmetic a reply must need less than 4.5 s there, or 4 s with more endpoints. A client with several
-endpoints allocates once more per attempt; not measured.
+endpoints allocates once more per attempt; not measured. The case of `TestKnownIssueHedgesDelayReplyBeyondTimeout`
+fails in 90a87b3 too.

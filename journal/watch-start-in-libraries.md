@@ -16,6 +16,10 @@ the call and one just after it look the same to the client and to the cluster. T
 Starting at the last version that the client has seen was rejected: a new client has none, and an old one can be
 truncated.
 
+In an outage the call can therefore only fail, block until the outage ends, or start late and skip commits without an
+error, as 90a87b3 did. An unlimited wait would stop a game's main loop, or all callbacks of a C++ client. A callback
+must wait too, because it can tell another client to commit.
+
 **Fix.** Without a version, both calls wait for a read of the current version. As in Go, the watch fails if that takes
 5 s. The read has its own thread and connection. In C++ the caller can be the client's thread, or hold a lock that a
 callback needs. In C# callers can block every thread of the pool, on which asynchronous sockets and timers depend.
