@@ -155,3 +155,19 @@ func TestCertificateChains(t *testing.T) {
 		require.Contains(t, commit(t, mono, loopbackAddress, generateCertificates(t)).Message, "--key-type rsa")
 	})
 }
+
+func TestWatchOverTLSStartsWithoutFreePoolThread(t *testing.T) {
+	t.Parallel()
+	runOnMono(t, func(t *testing.T, mono library) {
+		root := issue(t, nil, x509.Certificate{Subject: pkix.Name{CommonName: "root"}, IsCA: true})
+		directory := writeTLSDirectory(t, root, issue(t, root, x509.Certificate{
+			Subject: pkix.Name{CommonName: "node"}, IPAddresses: []net.IP{net.ParseIP(loopbackAddress)},
+		}))
+		identity, err := security.LoadIdentity(directory)
+		require.NoError(t, err)
+		address := serve(t, mono, security.Policy{Identity: identity}, seqkvtest.StartCluster(t).DB)
+		mono.environment = []string{"SEQKV_BLOCK_POOL=1"}
+		finished := mono.start(t, clientConfig{endpoints: []string{address}, tlsDirectory: directory})(newPlan())
+		require.NoError(t, getFailure(finished))
+	})
+}

@@ -4,6 +4,8 @@ using System.Buffers;
 using System.IO;
 using System.Net;
 using System.Net.Sockets;
+using System.Threading;
+using System.Threading.Tasks;
 
 namespace Seqkv
 {
@@ -27,10 +29,10 @@ namespace Seqkv
                 socket.NoDelay = true;
                 socket.SendTimeout = socket.ReceiveTimeout = (int)(1000 * NodeSet.CallTimeoutSeconds);
                 socket.Connect(selected, address.Port);
-                stream = new NetworkStream(socket);
+                stream = new BlockingStream(socket);
                 if (options.TlsAuthorities != null)
                 {
-                    stream = Tls.StartAsync(stream, address.DnsSafeHost, options.TlsAuthorities, isBlocking: true)
+                    stream = Tls.StartAsync(stream, address.DnsSafeHost, options.TlsAuthorities)
                         .GetAwaiter().GetResult();
                 }
                 reader = new ReplyReader(stream, _ => { });
@@ -59,9 +61,39 @@ namespace Seqkv
         {
             var output = new ArrayBufferWriter<byte>();
             command.Encode(new Command(), output);
-            stream.Write(output.WrittenSpan);
-            Reply reply = reader.Read();
+            stream.WriteAsync(output.WrittenMemory).AsTask().GetAwaiter().GetResult();
+            Reply reply = reader.ReadAsync().AsTask().GetAwaiter().GetResult();
             return reply.Marker == '-' ? throw reply.DecodeError() : reply;
+        }
+
+        /// <summary>
+        /// Completes each asynchronous operation on the calling thread. The synchronous methods of SslStream are no
+        /// alternative, because Mono runs their reads on the thread pool.
+        /// </summary>
+        private sealed class BlockingStream : NetworkStream
+        {
+            public BlockingStream(Socket socket) : base(socket) { }
+
+            public override Task<int> ReadAsync(
+                byte[] buffer, int offset, int count, CancellationToken cancellationToken) =>
+                Task.FromResult(Read(buffer, offset, count));
+
+            public override ValueTask<int> ReadAsync(
+                Memory<byte> buffer, CancellationToken cancellationToken = default) =>
+                new(Read(buffer.Span));
+
+            public override Task WriteAsync(byte[] buffer, int offset, int count, CancellationToken cancellationToken)
+            {
+                Write(buffer, offset, count);
+                return Task.CompletedTask;
+            }
+
+            public override ValueTask WriteAsync(
+                ReadOnlyMemory<byte> buffer, CancellationToken cancellationToken = default)
+            {
+                Write(buffer.Span);
+                return default;
+            }
         }
     }
 }

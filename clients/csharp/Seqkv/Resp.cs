@@ -134,18 +134,6 @@ namespace Seqkv
             return reply;
         }
 
-        /// <summary>Is like ReadAsync, but blocks and does not report partial input.</summary>
-        public Reply Read()
-        {
-            Reply reply;
-            while (!TryParseReply(out reply))
-            {
-                CompactBuffer();
-                AddInput(stream.Read(buffer, end, buffer.Length - end));
-            }
-            return reply;
-        }
-
         private void CompactBuffer()
         {
             Buffer.BlockCopy(buffer, start, buffer, 0, end - start);

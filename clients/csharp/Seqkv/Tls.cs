@@ -19,17 +19,15 @@ namespace Seqkv
         private const string ServerAuthenticationOid = "1.3.6.1.5.5.7.3.1", AnyUsageOid = "2.5.29.37.0";
         private const byte DnsNameTag = 0x82, IpAddressTag = 0x87;
 
-        /// <summary>With isBlocking, the handshake runs on the calling thread.</summary>
         public static async Task<Stream> StartAsync(
-            Stream plaintext, string host, X509Certificate2Collection authorities, bool isBlocking = false)
+            Stream plaintext, string host, X509Certificate2Collection authorities)
         {
             string? problem = null;
             var tls = new SslStream(plaintext, false, (_, certificate, receivedChain, errors) =>
                 (problem = FindProblem(certificate, receivedChain, errors, host, authorities)) == null);
             try
             {
-                if (isBlocking) tls.AuthenticateAsClient(host);
-                else await tls.AuthenticateAsClientAsync(host).ConfigureAwait(false);
+                await tls.AuthenticateAsClientAsync(host).ConfigureAwait(false);
             }
             catch (Exception error) when (problem != null)
             {
