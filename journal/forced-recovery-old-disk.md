@@ -17,7 +17,7 @@
 
 **Tests.** `TestForcedRecoveryFromCopiedDirectoryStartsNewHistory` and `TestForcedRecoveryBehindRunningNodeStartsNewHistory`. `TestKnownIssueForcedRecoveryFromVolumeSnapshotReusesVersions` is the same case with neither evidence.
 
-**Cost.** One file of 12 bytes and one field of the report, which earlier releases ignore. A forced recovery from a copy that is current also starts a new history.
+**Cost.** One file of 12 bytes and one field of the report, which earlier releases ignore.
 
 ## The message of a store whose batch the log lacks
 
@@ -25,5 +25,6 @@ Storage blamed a forced recovery whenever the log did not continue its last batc
 
 ## Found by an independent model-run test of this fix
 
-- A current directory that was moved with `cp` also starts a new history, which needs this release on all stores and prevents a rollback. Nothing distinguishes it from an old copy. Deleting its file `origin` avoids that.
-- A copy is not detected if it was taken under an earlier release, or is restored over the existing files.
+- A current directory that was moved [also started a new history](moved-directory-started-new-history.md).
+- A copy that was restored over the existing files was not detected, because `origin` kept its inode and its content. A store now creates that file anew at each start and once a minute, so only a copy of a running store from its last minute is missed. `TestForcedRecoveryFromCopyRestoredInPlaceStartsNewHistory` shows it.
+- A copy that was taken under an earlier release has no `origin`. Its bytes are those of a store that stopped then and was upgraded, so no fix is possible, as for a snapshot. `TestKnownIssueForcedRecoveryFromCopyOfEarlierReleaseReusesVersions` shows it.

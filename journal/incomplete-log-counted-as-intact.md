@@ -20,4 +20,6 @@ A damaged segment header does not count toward that majority, because a power lo
 
 **Cost.** A majority of damaged logs now needs `cluster recover` and starts a new history. Earlier releases ignore the file and the new field of probe replies.
 
-**Open, found by an independent model-run test of this fix.** `90a87b3` does not remove the file. If two stores complete an interrupted copy under it, and all later start this release together, they wait for an operator. A rolling upgrade works.
+**Why that needs an operator.** A commit needs only two of three logs. If those two are damaged, the third may lack it, and it may equally be complete: the lost records are the only evidence. Continuing would use versions again in the first case, and a new history would discard commits that a repaired disk could bring back. Only the operator knows whether one can.
+
+`90a87b3` [does not remove the file](stale-loss-marker.md).

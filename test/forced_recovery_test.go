@@ -3,6 +3,7 @@
 package test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -84,11 +85,11 @@ func waitForStatusMatch(t *testing.T, cluster *harness.Cluster, store *devcluste
 	return match
 }
 
-// runPrintedRecovery runs the command that the status of store prints, once that has two addresses.
-func runPrintedRecovery(t *testing.T, cluster *harness.Cluster, store *devcluster.Process) error {
+// runPrintedRecovery runs the command that the status of store prints, once that has two addresses, with flags.
+func runPrintedRecovery(t *testing.T, cluster *harness.Cluster, store *devcluster.Process, flags ...string) error {
 	t.Helper()
 	command := waitForStatusMatch(t, cluster, store, `cluster recover --stores \S+,\S+`)
-	_, err := cluster.RunCommand(newTimeoutContext(t, 2*harness.RecoveryTimeout), strings.Fields(command)...)
+	_, err := cluster.RunCommand(newTimeoutContext(t, 2*harness.RecoveryTimeout), append(strings.Fields(command), flags...)...)
 	return err
 }
 
@@ -111,8 +112,9 @@ func TestForcedRecoveryKeepsCommitsOfStorageAheadOfLog(t *testing.T) {
 			cluster := startCluster(t, harness.Options{Options: dedicatedLogOptions})
 			replicas, shardStores := cluster.Stores[:3], cluster.Stores[3:]
 			var oldDisk string
+			var flags []string
 			if variant == "old disk" {
-				oldDisk = copyDisk(t, cluster, replicas[0])
+				oldDisk, flags = copyDisk(t, cluster, replicas[0]), []string{"--copied-directories", "old"}
 			}
 			replicas[2].Kill()
 			before := commitKeys(t, cluster, "before/")
@@ -134,7 +136,7 @@ func TestForcedRecoveryKeepsCommitsOfStorageAheadOfLog(t *testing.T) {
 					waitForStatusMatch(t, cluster, store, "Health")
 				}
 			}
-			require.NoError(t, runPrintedRecovery(t, cluster, replicas[2]))
+			require.NoError(t, runPrintedRecovery(t, cluster, replicas[2], flags...))
 
 			require.Greater(t, read(t, cluster.Clients[0], "key").Version, before.Version)
 			commitKeys(t, cluster, "after/")
@@ -237,18 +239,43 @@ func TestStoreWithDiscardedCommitsStopsOnReturn(t *testing.T) {
 	}
 }
 
+// restoreMethod is how an old copy replaces a data directory.
+type restoreMethod int
+
+const (
+	restoreNewFiles restoreMethod = iota
+	// restoreInPlace writes over the existing files, which keep their creation times.
+	restoreInPlace
+	// restoreVolumeSnapshot keeps the creation times that the files had when they were copied.
+	restoreVolumeSnapshot
+	// restoreWithoutOrigin uses a copy from an earlier release, which has no file "origin".
+	restoreWithoutOrigin
+)
+
 // recoverFromOldDisk forces the recovery of a store that is behind and one with an old disk, and returns an error if
-// versions are then used again. Unlike a copy of the files, a volume snapshot keeps their creation times.
-func recoverFromOldDisk(t *testing.T, isVolumeSnapshot, areNodesCutOff bool) error {
+// versions are then used again.
+func recoverFromOldDisk(t *testing.T, method restoreMethod, areNodesCutOff bool) error {
 	t.Helper()
 	cluster := startCluster(t, harness.Options{})
 	rolledBack, behind := cluster.Stores[0], cluster.Stores[2]
 	oldDisk := copyDisk(t, cluster, rolledBack)
 	behind.Kill()
 	lost := commitKeys(t, cluster, "lost/")
+	origin, oldOrigin := filepath.Join(rolledBack.DataDirectory, "origin"), filepath.Join(oldDisk, "origin")
+	oldContent, err := os.ReadFile(oldOrigin)
+	require.NoError(t, err)
+	if method == restoreInPlace {
+		waitForOriginMarker(t, rolledBack, oldContent)
+	}
 	killAll(cluster.Stores)
-	if isVolumeSnapshot {
-		require.NoError(t, os.Rename(filepath.Join(rolledBack.DataDirectory, "origin"), filepath.Join(oldDisk, "origin")))
+	switch method {
+	case restoreInPlace:
+		require.NoError(t, errors.Join(os.WriteFile(origin, oldContent, 0o600), os.Rename(origin, oldOrigin)))
+	case restoreVolumeSnapshot:
+		require.NoError(t, os.Rename(origin, oldOrigin))
+	case restoreWithoutOrigin:
+		require.NoError(t, os.Remove(oldOrigin))
+	case restoreNewFiles:
 	}
 	heal := cluster.Network.AddRule(proxy.Rule{Matches: func(link proxy.Link) bool {
 		return areNodesCutOff &&
@@ -256,7 +283,7 @@ func recoverFromOldDisk(t *testing.T, isVolumeSnapshot, areNodesCutOff bool) err
 	}})
 	startFromDisk(t, rolledBack, oldDisk)
 	require.NoError(t, behind.Start())
-	require.NoError(t, runPrintedRecovery(t, cluster, behind))
+	require.NoError(t, runPrintedRecovery(t, cluster, behind, "--copied-directories", "old"))
 	heal()
 	if version := read(t, cluster.Clients[0], "key").Version; version < lost.Version {
 		return fmt.Errorf("the cluster continues at version %d, but had acknowledged version %d", version, lost.Version)
@@ -264,23 +291,82 @@ func recoverFromOldDisk(t *testing.T, isVolumeSnapshot, areNodesCutOff bool) err
 	return nil
 }
 
-func TestForcedRecoveryFromCopiedDirectoryStartsNewHistory(t *testing.T) {
-	t.Parallel()
+func skipWithoutBirthTimes(t *testing.T) {
+	t.Helper()
 	if platform.ReadBirthTime(createDirectory(t)) == 0 {
 		t.Skip("the file system reports no creation times")
 	}
-	require.NoError(t, recoverFromOldDisk(t, false, true))
+}
+
+func TestForcedRecoveryFromCopiedDirectoryStartsNewHistory(t *testing.T) {
+	t.Parallel()
+	skipWithoutBirthTimes(t)
+	require.NoError(t, recoverFromOldDisk(t, restoreNewFiles, true))
+}
+
+func TestForcedRecoveryFromCopyRestoredInPlaceStartsNewHistory(t *testing.T) {
+	t.Parallel()
+	skipWithoutBirthTimes(t)
+	require.NoError(t, recoverFromOldDisk(t, restoreInPlace, true))
+}
+
+func TestForcedRecoveryFromMovedDirectoryContinuesHistory(t *testing.T) {
+	t.Parallel()
+	skipWithoutBirthTimes(t)
+	cluster := startCluster(t, harness.Options{})
+	moved, other := cluster.Stores[0], cluster.Stores[2]
+	last := commitKeys(t, cluster, "kept/")
+	waitForOriginMarker(t, moved, nil)
+	killAll(cluster.Stores)
+	directory := filepath.Join(cluster.GetDirectory(), "moved")
+	require.NoError(t, os.CopyFS(directory, os.DirFS(moved.DataDirectory)))
+	startFromDisk(t, moved, directory)
+	require.NoError(t, other.Start())
+	require.ErrorContains(t, runPrintedRecovery(t, cluster, other), "add --copied-directories current")
+	require.ErrorContains(t, runPrintedRecovery(t, cluster, other, "--copied-directories", "new"), "expected current or old")
+	require.NoError(t, runPrintedRecovery(t, cluster, other, "--copied-directories", "current"))
+
+	require.Equal(t, last.Version, read(t, cluster.Clients[0], "key").Version)
+	requireKeyCount(t, cluster, "kept/", recoveryKeyCount)
 }
 
 func TestForcedRecoveryBehindRunningNodeStartsNewHistory(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, recoverFromOldDisk(t, true, false))
+	require.NoError(t, recoverFromOldDisk(t, restoreVolumeSnapshot, false))
 }
 
 // Nothing that the stores can reach differs from a recovery that loses nothing.
 func TestKnownIssueForcedRecoveryFromVolumeSnapshotReusesVersions(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "suspect-1", recoverFromOldDisk(t, true, true))
+	knownissue.ExpectFailure(t, "suspect-1", recoverFromOldDisk(t, restoreVolumeSnapshot, true))
+}
+
+func TestKnownIssueForcedRecoveryFromCopyOfEarlierReleaseReusesVersions(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "copy-without-origin", recoverFromOldDisk(t, restoreWithoutOrigin, true))
+}
+
+// The third release completes the copy of a log without deleting its file "incomplete".
+func TestStaleLossMarkersDoNotBlockRestart(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	commitKeys(t, cluster, "kept/")
+	links := make(map[string]string)
+	for _, store := range cluster.Stores[:2] {
+		store.Kill()
+		marker, link := filepath.Join(store.DataDirectory, "log-0", "incomplete"), store.DataDirectory+"-marker"
+		// The link keeps what the store writes to the marker.
+		require.NoError(t, errors.Join(os.RemoveAll(filepath.Dir(marker)), os.Mkdir(filepath.Dir(marker), 0o700),
+			os.WriteFile(marker, nil, 0o600), os.Link(marker, link), cluster.WaitForRecovery(t.Context())))
+		require.NoFileExists(t, marker)
+		links[link] = marker
+	}
+	killAll(cluster.Stores)
+	for link, marker := range links {
+		require.NoError(t, os.Rename(link, marker))
+	}
+	require.NoError(t, cluster.WaitForRecovery(t.Context()))
+	requireKeyCount(t, cluster, "kept/", recoveryKeyCount)
 }
 
 func TestForcedRecoveryIgnoresStoreWithoutShards(t *testing.T) {
@@ -402,10 +488,24 @@ func TestForcedRecoveryDiscardsBatchesWithoutEntries(t *testing.T) {
 	}
 }
 
+// waitForOriginMarker returns the complete content of the file "origin" of store, once it differs from previous.
+func waitForOriginMarker(t *testing.T, store *devcluster.Process, previous []byte) (content []byte) {
+	t.Helper()
+	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) (err error) {
+		content, err = os.ReadFile(filepath.Join(store.DataDirectory, "origin"))
+		if len(content) == 0 || bytes.Equal(content, previous) {
+			return errors.Join(err, fmt.Errorf("%s has not written a new origin marker", store.Name))
+		}
+		return nil
+	}))
+	return content
+}
+
 // copyDisk restarts store, and returns a copy of its data directory.
 func copyDisk(t *testing.T, cluster *harness.Cluster, store *devcluster.Process) string {
 	t.Helper()
 	directory := filepath.Join(cluster.GetDirectory(), "old-disk")
+	waitForOriginMarker(t, store, nil)
 	store.Kill()
 	require.NoError(t, os.CopyFS(directory, os.DirFS(store.DataDirectory)))
 	require.NoError(t, cluster.WaitForRecovery(t.Context()))

@@ -20,7 +20,8 @@ const (
 )
 
 func (c *clusterCommand) newRecoverCommand() *cobra.Command {
-	return &cobra.Command{
+	var copyState string
+	command := &cobra.Command{
 		Use:   "recover",
 		Short: "Stop waiting for replicas that will not return",
 		Long: `A restarted replica waits for enough peers to prove that its disk is current. This command makes
@@ -35,6 +36,9 @@ exits with 7.`,
 			// This can lose commits, so the stores must be named.
 			operator, err := c.app.newOperator(c.addresses)
 			if err == nil {
+				err = resolveCopies(command.Context(), operator, copyState)
+			}
+			if err == nil {
 				err = operator.ForceRecovery(command.Context())
 			}
 			if err == nil {
@@ -45,6 +49,29 @@ exits with 7.`,
 			}
 			return err
 		},
+	}
+	command.Flags().StringVar(&copyState, "copied-directories", "",
+		"whether the data directories that are detected as copies are 'current' (only moved), or may be 'old'")
+	return command
+}
+
+// resolveCopies applies copyState, the value of --copied-directories. No store can tell a moved directory from an old
+// copy, and a wrong guess either uses versions again or starts a new history without a loss.
+func resolveCopies(ctx context.Context, operator *bundled.Operator, copyState string) error {
+	switch copyState {
+	case "old":
+		return nil
+	case "current":
+		return operator.ConfirmCopies(ctx, operator.FindUnconfirmedCopies(ctx))
+	case "":
+		if addresses := operator.FindUnconfirmedCopies(ctx); len(addresses) > 0 {
+			return txn.ErrUnavailable.Withf("nothing has changed: the data directories of the stores at %q are copies. "+
+				"If each was copied after its store had last run, add --copied-directories current, and nothing is lost. "+
+				"Otherwise add --copied-directories old, which starts a new history", addresses)
+		}
+		return nil
+	default:
+		return newUsageError("--copied-directories is %q, expected current or old", copyState)
 	}
 }
 

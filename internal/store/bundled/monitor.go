@@ -14,6 +14,9 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
+// originRenewalInterval bounds the age of a running store's copy that can be restored in place without being detected.
+const originRenewalInterval = time.Minute
+
 // runMonitor collects this process's report from its parts and gives them the resulting view, at
 // least once per membership.TickInterval. It never blocks on a disk or on the network.
 func (b *Backend) runMonitor() {
@@ -83,7 +86,7 @@ func (b *Backend) startClock(now, leaderSince time.Time) time.Time {
 // anything acts on it, so that the replay of an old log cannot delete what a newer one assigned.
 func (b *Backend) runPlacement() {
 	identity, mayHaveObsoleteLogs := &identityKeeper{Backend: b}, true
-	isCopy, isMarked := b.directory.IsCopy(), false
+	isCopy, markTime := b.directory.IsCopy(), time.Time{}
 	for wakeup.Wait(b.ctx, b.placementSignal, timing.MaintenanceInterval) {
 		b.directory.MeasureUsage()
 		isConfirmed, err := identity.adoptTopology()
@@ -101,8 +104,9 @@ func (b *Backend) runPlacement() {
 			mayHaveObsoleteLogs = err != nil
 		}
 		// A copy that has caught up is as good as the original. The log reports the faults of this disk.
-		if local := b.replicas.GetReplica(0); !isMarked && layout != nil && (!isCopy || (local != nil && local.IsCurrent())) {
-			isMarked = b.directory.MarkOriginal() == nil
+		if local := b.replicas.GetReplica(0); time.Since(markTime) > originRenewalInterval && layout != nil &&
+			(!isCopy || (local != nil && local.IsCurrent())) && b.directory.MarkOriginal() == nil {
+			markTime = time.Now()
 		}
 	}
 }

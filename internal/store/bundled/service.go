@@ -53,6 +53,10 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 			if err = conn.AuthorizeAction("cluster recover"); err == nil {
 				conn.Reply(frame, nil, b.replicas.ForceRecovery(b.ctx))
 			}
+		case transport.TypeConfirmCopy:
+			if err = conn.AuthorizeAction("cluster recover"); err == nil {
+				conn.Reply(frame, nil, b.replicas.ConfirmCopy())
+			}
 		default:
 			err = conn.ReportMalformed(frame, txn.ErrMalformed.Withf("unknown frame type"))
 		}

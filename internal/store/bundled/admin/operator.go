@@ -163,6 +163,29 @@ func (o *Operator) CheckStop(ctx context.Context, name string) error {
 	}
 }
 
+// FindUnconfirmedCopies returns the operator's addresses whose process reports ReplicaReport.IsUnconfirmedCopy. It skips
+// those that do not answer.
+func (o *Operator) FindUnconfirmedCopies(ctx context.Context) []string {
+	return slices.DeleteFunc(slices.Clone(o.addresses), func(address string) bool {
+		var description clusterpb.Description
+		err := NewOperator(o.endpoint, []string{address}).call(ctx, timing.CallTimeout, transport.TypeDescribe, nil,
+			&description)
+		return err != nil || len(description.Reports) == 0 ||
+			!topology.FindReplicaReport(description.Reports[0], 0).GetIsUnconfirmedCopy()
+	})
+}
+
+// ConfirmCopies tells the processes at addresses that their copied data directories are current.
+func (o *Operator) ConfirmCopies(ctx context.Context, addresses []string) error {
+	for _, address := range addresses {
+		err := NewOperator(o.endpoint, []string{address}).call(ctx, changeTimeout, transport.TypeConfirmCopy, nil, nil)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // ForceRecovery makes the recovering replicas of every process at the operator's addresses stop
 // waiting for peers that do not answer.
 func (o *Operator) ForceRecovery(ctx context.Context) error {

@@ -1097,8 +1097,10 @@ type ReplicaReport struct {
 	DecidedSpans []*pb.Span `protobuf:"bytes,44,rep,name=decided_spans,json=decidedSpans,proto3" json:"decided_spans,omitempty"`
 	// Set by an abandoned replica: Span.committed of the last of decided_spans, once entry_count reflects them all.
 	ObservedRecord *pb.Guard `protobuf:"bytes,45,opt,name=observed_record,json=observedRecord,proto3" json:"observed_record,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The files of this replica are copies, and a forced recovery loses nothing only if they are current.
+	IsUnconfirmedCopy bool `protobuf:"varint,46,opt,name=is_unconfirmed_copy,json=isUnconfirmedCopy,proto3" json:"is_unconfirmed_copy,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1269,6 +1271,13 @@ func (x *ReplicaReport) GetObservedRecord() *pb.Guard {
 		return x.ObservedRecord
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetIsUnconfirmedCopy() bool {
+	if x != nil {
+		return x.IsUnconfirmedCopy
+	}
+	return false
 }
 
 // ImportReport is the progress of a shard copy.
@@ -3307,7 +3316,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"n\n" +
 	"\x04Loss\x12.\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x04rows\x126\n" +
-	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xad\x06\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\boutcomes\"\xdd\x06\n" +
 	"\rReplicaReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -3333,7 +3342,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x11recovery_obstacle\x18* \x01(\tR\x10recoveryObstacle\x123\n" +
 	"\x13max_logged_sequence\x18+ \x01(\x04H\x01R\x11maxLoggedSequence\x88\x01\x01\x128\n" +
 	"\rdecided_spans\x18, \x03(\v2\x13.seqkv.wire.v1.SpanR\fdecidedSpans\x12=\n" +
-	"\x0fobserved_record\x18- \x01(\v2\x14.seqkv.wire.v1.GuardR\x0eobservedRecordB\x11\n" +
+	"\x0fobserved_record\x18- \x01(\v2\x14.seqkv.wire.v1.GuardR\x0eobservedRecord\x12.\n" +
+	"\x13is_unconfirmed_copy\x18. \x01(\bR\x11isUnconfirmedCopyB\x11\n" +
 	"\x0f_released_countB\x16\n" +
 	"\x14_max_logged_sequence\"c\n" +
 	"\fImportReport\x120\n" +

@@ -362,6 +362,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.EntryCount = m.EntryCount
 	r.IsAbandoned = m.IsAbandoned
 	r.RecoveryObstacle = m.RecoveryObstacle
+	r.IsUnconfirmedCopy = m.IsUnconfirmedCopy
 	if rhs := m.ReleasedCount; rhs != nil {
 		tmpVal := *rhs
 		r.ReleasedCount = &tmpVal
@@ -1665,6 +1666,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 			return false
 		}
 	} else if !proto.Equal(this.ObservedRecord, that.ObservedRecord) {
+		return false
+	}
+	if this.IsUnconfirmedCopy != that.IsUnconfirmedCopy {
 		return false
 	}
 	if this.AppliedIndex != that.AppliedIndex {
@@ -3569,6 +3573,18 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.IsUnconfirmedCopy {
+		i--
+		if m.IsUnconfirmedCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ObservedRecord != nil {
 		if vtmsg, ok := interface{}(m.ObservedRecord).(interface {
@@ -6047,6 +6063,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 			l = proto.Size(m.ObservedRecord)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsUnconfirmedCopy {
+		n += 3
 	}
 	if m.AppliedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
@@ -9310,6 +9329,26 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmedCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmedCopy = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
@@ -16316,6 +16355,26 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmedCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmedCopy = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)

@@ -143,7 +143,7 @@ func (l *Log) runWriter() {
 func (l *Log) writeBatch(next *batch) error {
 	for isWritten := false; ; {
 		start := time.Now()
-		err := l.disk.SaveLoss()
+		err := l.disk.SaveLoss(next.requiredPosition)
 		if err == nil && !isWritten {
 			err = l.disk.WriteBatch(next.writes, next.state, next.weight)
 			isWritten = err == nil

@@ -229,6 +229,7 @@ func (r *replica) getStatus() Status {
 	membership := r.getMembership()
 	if r.recovery != nil {
 		membership, status.Awaited = r.recovery.memberships[0], r.recovery.getAwaitedMembers()
+		status.IsUnconfirmedCopy = r.isUnconfirmedCopy()
 	}
 	status.IsDiskStalled = r.getLocalHealth()&healthDiskStalled != 0
 	status.IsChangingVoters = len(membership.PreviousVoters) > 0

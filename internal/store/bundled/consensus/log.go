@@ -69,7 +69,8 @@ func Open(config Config) (*Log, error) {
 		links:   map[string]*peerLinks{}, inbound: map[inboundKey]*wire.Conn{},
 	}
 	l.replica.hasLoss = l.replica.hasLoss || disk.HasLoss()
-	l.replica.isIncomplete = l.replica.hasLoss || disk.HasQuarantinedFiles() || config.IsCopy
+	isDamaged := l.replica.hasLoss || disk.HasQuarantinedFiles()
+	l.replica.isIncomplete, l.replica.isCopy = isDamaged || config.IsCopy, !isDamaged && config.IsCopy
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	l.leader.Store(&Leader{Term: state.term})
 	l.closeOnce = sync.OnceValue(func() error {

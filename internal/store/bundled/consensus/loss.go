@@ -26,15 +26,30 @@ func IsLossyBetween(earlierTerm, laterTerm uint64) bool {
 	return laterTerm/lossyTermIncrement > earlierTerm/lossyTermIncrement
 }
 
-// canLoseEntries reports whether the voters that are silent, or have an empty or damaged log, are a quorum.
-func (r *replica) canLoseEntries() bool {
+// ConfirmCopy records the operator's statement that the files of Config.IsCopy are current.
+func (l *Log) ConfirmCopy() error {
+	return l.call(func(r *replica) error {
+		r.isIncomplete, r.isCopy = r.isIncomplete && !r.isCopy, false
+		return nil
+	})
+}
+
+// isUnconfirmedCopy returns Status.IsUnconfirmedCopy. Until a quorum has answered, any copy may be decisive.
+func (r *replica) isUnconfirmedCopy() bool {
+	return r.isCopy && r.recovery.local != nil && r.canLoseEntries(true) &&
+		(r.recovery.getCoverage() == coverageNone || !r.canLoseEntries(false))
+}
+
+// canLoseEntries reports whether the voters that are silent, or have an empty or damaged log, are a quorum. A log that
+// may be intact, such as a copy, counts only with includesDoubtful.
+func (r *replica) canLoseEntries(includesDoubtful bool) bool {
 	state := r.recovery
 	isLost := func(member *logpb.Member) bool {
 		if state.isLocal(member) {
-			return r.isIncomplete
+			return r.hasLoss || (includesDoubtful && r.isIncomplete)
 		}
 		reply := state.replies[member.Address]
-		return !state.hasAnswered(member) || reply.IsIncomplete || reply.LastIndex == 0
+		return !state.hasAnswered(member) || reply.HasLoss || (includesDoubtful && reply.IsIncomplete) || reply.LastIndex == 0
 	}
 	return slices.ContainsFunc(state.getCoveredMemberships(), func(membership *logpb.Membership) bool {
 		return hasQuorum(membership, isLost)

@@ -343,7 +343,7 @@ func (r *replica) evaluateReplies() {
 			return
 		}
 	}
-	if covered == coverageQuorum && r.canLoseEntries() {
+	if covered == coverageQuorum && r.canLoseEntries(true) {
 		if state.isLossRefused = r.refusesLoss; state.isLossRefused {
 			return
 		}

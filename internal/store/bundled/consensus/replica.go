@@ -58,6 +58,8 @@ type replica struct {
 	wasForced bool
 	// isIncomplete reports that the replica started with an empty, damaged or copied log, and has not recovered since.
 	isIncomplete bool
+	// isCopy reports that a copied log is the only reason for isIncomplete.
+	isCopy bool
 	// hasLoss is isIncomplete without the cases in which the log may be intact: a copy, or a damaged segment header.
 	hasLoss     bool
 	refusesLoss bool
@@ -110,7 +112,7 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 // startRaft ends recovery. The replica may have voted in its current term, so it records a vote
 // for itself, which it never uses.
 func (r *replica) startRaft(id uint64) {
-	r.id, r.vote, r.recovery, r.isIncomplete, r.hasLoss = id, id, nil, false, false
+	r.id, r.vote, r.recovery, r.isIncomplete, r.isCopy, r.hasLoss = id, id, nil, false, false, false
 	r.leaderSynced, r.acknowledged = position{}, position{}
 	r.raft, r.err = raft.NewRawNode(&raft.Config{
 		ID: id, Storage: raftStorage{r.log, r.hardState}, Applied: r.commit, Logger: raftLogger{r.logger},

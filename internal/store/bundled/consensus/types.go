@@ -140,6 +140,8 @@ type Status struct {
 	// LacksQuorum reports that the replica has recovered, and that the voters which it reaches are no quorum.
 	// HasEmptyQuorum reports that it cannot recover, because a quorum of the voters has empty directories.
 	LacksQuorum, HasEmptyQuorum bool
+	// IsUnconfirmedCopy reports that a forced recovery would count as lossy because of Config.IsCopy.
+	IsUnconfirmedCopy bool
 	// The log holds the entries in (SnapshotIndex, LastIndex].
 	SnapshotIndex, AppliedIndex, CommitIndex, LastIndex uint64
 	// DiskBytes is the size of the segments that hold those entries.

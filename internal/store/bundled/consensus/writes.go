@@ -18,6 +18,8 @@ type batch struct {
 
 	// isLogComplete says that the log has all that recovery requires once the batch is synced.
 	isLogComplete bool
+	// requiredPosition is recovery.required, or zero.
+	requiredPosition wal.Position
 
 	isDirty bool
 	// isDeferred says that only deferred entries have made the batch dirty.
@@ -121,6 +123,9 @@ func (r *replica) takeBatch() *batch {
 	r.writing, r.open = r.open, &batch{}
 	r.writing.state = wal.State{Term: r.term, Vote: r.vote, Commit: r.commit, LastIndex: r.log.getLastIndex()}
 	r.writing.startTick, r.writing.isLogComplete = r.now, r.recovery == nil || r.recovery.stage == stageSync
+	if r.recovery != nil {
+		r.writing.requiredPosition = wal.Position{Term: r.recovery.required.term, Index: r.recovery.required.index}
+	}
 	return r.writing
 }
 

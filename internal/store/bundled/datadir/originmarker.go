@@ -23,12 +23,10 @@ func (d *Directory) IsCopy() bool {
 	return isIntact && !bytes.Equal(data, d.encodeBirthTime(path))
 }
 
-// MarkOriginal makes IsCopy false for d, and true for its later copies.
+// MarkOriginal makes IsCopy false for d, and true for its later copies. It creates a new file, so IsCopy is also true
+// after an earlier copy has been written over the files of d.
 func (d *Directory) MarkOriginal() error {
 	path := d.getPath(originMarkerFileName)
-	if data, _ := d.readFile(path); bytes.Equal(data, d.encodeBirthTime(path)) {
-		return nil
-	}
 	file, err := d.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

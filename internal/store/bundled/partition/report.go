@@ -48,7 +48,7 @@ func (s *Set) reportReplica(
 		IsCurrent: readyErr == nil,
 
 		LacksQuorum: status.LacksQuorum, HasEmptyQuorum: status.HasEmptyQuorum,
-		LogBytes: uint64(status.DiskBytes),
+		LogBytes: uint64(status.DiskBytes), IsUnconfirmedCopy: status.IsUnconfirmedCopy,
 	}
 	replicaReport.AppliedIndex, replicaReport.IsDiskStalled = local.applied.GetValue(), status.IsDiskStalled
 	// In this order, EntryCount reflects ObservedRecord.

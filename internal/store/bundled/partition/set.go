@@ -231,6 +231,11 @@ func (s *Set) ForceRecovery(ctx context.Context) error {
 	})
 }
 
+// ConfirmCopy records the operator's statement that the copied data directory is current.
+func (s *Set) ConfirmCopy() error {
+	return s.callReplicas(func(local *Replica) error { return local.Log.ConfirmCopy() })
+}
+
 // PrepareShutdown transfers the leadership of all replicas, within ctx.
 func (s *Set) PrepareShutdown(ctx context.Context) error {
 	return s.callReplicas(func(local *Replica) error {

@@ -28,6 +28,7 @@ const (
 	TypeShareRanges // SharedRanges, no reply. It needs protocol version 5.
 	TypeCachePage   // KeyRange, CachePage. It needs protocol version 5.
 	TypeDemand      // Head, no reply. It follows a StreamRequest with is_joined, from protocol version 5.
+	TypeConfirmCopy // None, none. It needs ReplicaReport.is_unconfirmed_copy.
 )
 
 // IsRetryable reports whether err, which may be nil, has the code txn.CodeUnavailable.

@@ -59,7 +59,7 @@ func Open(fs vfs.FS, path string, logger *slog.Logger) (*WAL, *Contents, error) 
 	}
 	w := &WAL{pool: pool}
 	contents, err := w.loadSegments(logger)
-	if err = errors.Join(err, pool.loadLossMarker()); err != nil {
+	if err = errors.Join(err, pool.loadLossMarker(contents)); err != nil {
 		return nil, nil, errors.Join(err, w.Close())
 	}
 	return w, contents, nil
