@@ -8,6 +8,6 @@
 
 **Fix.** It also ends once the lag has stayed within 1 s for 5 s. Accepting 1 s at once would give nodes to every restarted store before it has caught up.
 
-**Test.** `TestStoreWithSteadyLagBecomesReady`.
+**Tests.** `TestCatchUpEndsAtASteadyLag` fails without the fix. `TestStoreWithSteadyLagBecomesReady` runs the case on real processes, where it passed once without the fix, after 37 s.
 
 **Cost.** The copy now counts for admission, like one that became slow after its start. A store that stays over 1 s behind remains unready, as intended. So does one without the commit log whose round trip to that log exceeds 200 ms, because it passes no barrier.
