@@ -55,6 +55,25 @@ func TestStoreIsReplacedAlthoughAllCopiesHaveLostABlock(t *testing.T) {
 	require.ErrorIs(t, wire.DecodeError(read(700).Error), engine.ErrCorrupt)
 }
 
+func TestRangeDeleteEndsLossOfAllCopies(t *testing.T) {
+	t.Parallel()
+	c, w, loss := startWithLostBlock(t)
+	require.Len(t, loss.Rows, 1)
+	start, end := string(loss.Rows[0].Start), string(loss.Rows[0].End)
+	w.Backends = c.getBackends()
+	w.Apply(w.NewWinner(storetest.DeleteRange(start, end), storetest.Put(start+"/new", "value")))
+	c.waitUntilRepaired()
+	w.checkAll()
+	result := c.processes[0].Read(c.newContext(), []*pb.ReadRequest{newDeadlineScan()})[0]
+	require.Nil(t, result.Error)
+}
+
+func newDeadlineScan() *pb.ReadRequest {
+	return &pb.ReadRequest{ExpiryScan: &pb.ExpiryScan{
+		Start: store.AppendExpiryEntry(nil, 0, nil), End: store.AppendExpiryEntry(nil, txn.MaxExpireTime, nil), Limit: 1,
+	}}
+}
+
 func TestKnownIssueBlockLostOnAllCopiesAffectsOtherWork(t *testing.T) {
 	t.Parallel()
 	const issueID = "lost-block-affects-other-work"
@@ -64,9 +83,7 @@ func TestKnownIssueBlockLostOnAllCopiesAffectsOtherWork(t *testing.T) {
 	w.Apply(w.NewWinner(storetest.Put(newKey, "value")))
 	for name, request := range map[string]*pb.ReadRequest{
 		"read of a new key": storetest.NewKeyRequest(newKey),
-		"scan of deadlines": {ExpiryScan: &pb.ExpiryScan{
-			Start: store.AppendExpiryEntry(nil, 0, nil), End: store.AppendExpiryEntry(nil, txn.MaxExpireTime, nil), Limit: 1,
-		}},
+		"scan of deadlines": newDeadlineScan(),
 	} {
 		var symptom error
 		c.waitUntil(func() error {

@@ -106,6 +106,9 @@ func (d *Store) applyGroup(batches []pb.Batch) (int, error) {
 	if err := d.engine.ApplyGroup(d.ctx, group); err != nil {
 		return 0, err
 	}
+	for _, changes := range group {
+		d.recordDeletedLoss(changes.Writes)
+	}
 	d.applied.Advance(batches[len(group)-1].Sequence)
 	return len(group), nil
 }

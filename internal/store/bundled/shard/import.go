@@ -122,6 +122,7 @@ func (j *importer) runCopy(prefetchable topology.ExtentSet) error {
 	slog.Info("copying shard", "start", string(j.extent.Start), "end", string(j.extent.End),
 		"copied_bytes", j.copiedBytes)
 	defer d.importProgress.Store(nil)
+	d.forgetDeletedLoss(topology.GetRange(j.extent))
 	j.target = d.engine.NewImporter(topology.GetRange(j.extent))
 	for lastSourceTime, hasStartedOutcomes := start, false; !j.isDone(); {
 		if err := j.narrowExtent(); err != nil {

@@ -103,8 +103,8 @@ func retryFileErrors(ctx context.Context, timeout time.Duration, operation func(
 	}
 }
 
-// importLoss imports the lost ranges that peers can supply now. It returns an error only if the engine
-// has failed.
+// importLoss imports the lost ranges that peers can supply now, and ends the loss of those that were deleted. It
+// returns an error only if the engine has failed.
 func (d *Store) importLoss() error {
 	before, served := d.loss.Load(), d.copies.Load().served
 	var remaining engine.Loss
@@ -137,6 +137,7 @@ func (d *Store) importLoss() error {
 		remaining.Outcomes = append(append(remaining.Outcomes, job.skipped.Outcomes...), job.pending.Outcomes...)
 		sequence = max(sequence, job.sequence)
 	}
+	remaining.Rows = d.omitDeletedLoss(remaining.Rows)
 	after := addLoss(nil, remaining)
 	if after.EqualVT(before) {
 		defer wakeup.Sleep(d.ctx, timing.MaxRetryDelay)

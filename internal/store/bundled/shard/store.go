@@ -65,7 +65,9 @@ type Store struct {
 	joiner     *feed.Joiner
 	// recentWrites is not nil while rows are imported.
 	recentWrites *writeSet
-	prefetch     outcomePrefetch
+	// deletedLoss has the lost ranges that a batch has deleted since the engine opened. applyMutex guards it.
+	deletedLoss []txn.Range
+	prefetch    outcomePrefetch
 	// partialCopy is the import that the engine had at its start, or nil.
 	partialCopy *clusterpb.PartialCopy
 
