@@ -13,11 +13,21 @@ import (
 )
 
 func TestManySmallRangeDeletesLeaveFewRangeTombstones(t *testing.T) {
-	const rangeCount, rowsPerRange = 20_000, 2
-	e := openEngine(t, Options{})
+	checkFewRangeTombstones(t, Options{}, 20_000, 2)
+}
+
+// Each checkpoint of a full disk has few ranges, because they follow each other without a pause.
+func TestSmallRangeDeletesOnAFullDiskLeaveFewRangeTombstones(t *testing.T) {
+	checkFewRangeTombstones(t, Options{IsSpaceLow: func() bool { return true }}, 1000, 5)
+}
+
+func checkFewRangeTombstones(t *testing.T, options Options, rangeCount, rowsPerRange int) {
+	e := openEngine(t, options)
 	applyWrites(t, e, makePuts(0, rangeCount*(rowsPerRange+1), 1)...)
 	makeCheckpoint(t, e)
 	evictAll(t, e)
+	// This keeps compactions from dropping the tombstones.
+	snapshot := e.db.NewSnapshot()
 	var deletes []store.Write
 	var expected, actual []string
 	for first := 0; len(deletes) < rangeCount; first += rowsPerRange + 1 {
@@ -34,6 +44,7 @@ func TestManySmallRangeDeletesLeaveFewRangeTombstones(t *testing.T) {
 	for _, table := range slices.Concat(levels...) {
 		tombstoneCount += int(table.Properties.NumRangeDeletions)
 	}
+	require.NoError(t, snapshot.Close())
 	require.Less(t, tombstoneCount, rangeCount/10)
 	page, err := reopenEngine(t, e).ReadRowPage(txn.Range{}, 1<<30)
 	require.NoError(t, err)
