@@ -195,8 +195,8 @@ func (v *View) FindSources(partition uint32, excludedNames ...string) []*Peer {
 }
 
 // MoveToEnd moves the peers that satisfy isAvoided behind the others, and otherwise keeps their order.
-func MoveToEnd(peers []*Peer, isAvoided func(*Peer) bool) {
-	var avoided []*Peer
+func MoveToEnd[T any](peers []T, isAvoided func(T) bool) {
+	var avoided []T
 	kept := peers[:0]
 	for _, p := range peers {
 		if isAvoided(p) {

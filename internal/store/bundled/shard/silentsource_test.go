@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,4 +57,30 @@ func TestImportLeavesSilentSourceThatIsNoLongerLive(t *testing.T) {
 	_, err = job.importPart(address, txn.Range{}, true)
 	require.ErrorIs(t, err, txn.ErrUnavailable)
 	require.NoError(t, ctx.Err(), "the import waited for the silent source")
+}
+
+func TestImportAvoidsSourceWithSlowTables(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		extents, cluster := []*clusterpb.Extent{{}}, &viewCluster{}
+		config := &Config{Cluster: cluster}
+		setSlowTables := func(isSlow bool) {
+			cluster.view.Store(&membership.View{
+				Reports: map[string]*clusterpb.Report{"a": {Extents: extents, HasSlowTables: isSlow}, "b": {Extents: extents}},
+				Peers:   map[string]*membership.Peer{"a": {Address: "a"}, "b": {Address: "b"}},
+			})
+		}
+		setSlowTables(false)
+		earlier, stopEarlier := config.watchSource(t.Context(), extents[0], "a")
+		defer stopEarlier()
+		setSlowTables(true)
+		later, stopLater := config.watchSource(t.Context(), extents[0], "a")
+		defer stopLater()
+		time.Sleep(time.Second)
+		require.Error(t, earlier.Err())
+		require.NoError(t, later.Err(), "a slow source may be the only one")
+		for range 100 {
+			sources := config.findSources(extents[0])
+			require.Equal(t, []string{"b", "a"}, []string{sources[0].address, sources[1].address})
+		}
+	})
 }

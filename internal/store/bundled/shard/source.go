@@ -18,32 +18,41 @@ type importSource struct {
 	address string
 	extents topology.ExtentSet
 	loss    *clusterpb.Loss
+	// isSlow is Report.HasSlowTables.
+	isSlow bool
 }
 
-// findSources returns the peers with a current copy of extent, in random order.
+// findSources returns the peers with a current copy of extent, in random order, but the slow ones last.
 func (c *Config) findSources(extent *clusterpb.Extent) (sources []importSource) {
 	view := c.Cluster.GetView()
 	for name, report := range view.Reports {
 		if name != c.Name && report.Lag != membership.LagReplaying &&
 			topology.FindExtent(report.Extents, extent) != nil {
-			source := importSource{address: view.Peers[name].Address, extents: report.Extents, loss: report.Loss}
-			sources = append(sources, source)
+			sources = append(sources, importSource{
+				address: view.Peers[name].Address, extents: report.Extents, loss: report.Loss, isSlow: report.HasSlowTables,
+			})
 		}
 	}
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	membership.MoveToEnd(sources, func(source importSource) bool { return source.isSlow })
 	return sources
 }
 
-// watchSource returns a child of ctx that ends once address is no longer a source of extent. The stream of a machine
-// that has failed would otherwise hold up the import, and all that wait behind it, for timing.TransferTimeout.
+// watchSource returns a child of ctx that ends once address is no longer a source of extent, or becomes slow. The
+// stream of a machine or a disk that has failed would otherwise hold up the import, and all that wait behind it, for
+// timing.TransferTimeout.
 func (c *Config) watchSource(
 	ctx context.Context, extent *clusterpb.Extent, address string,
 ) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	hasAddress := func(source importSource) bool { return source.address == address }
+	// A source that is already slow was chosen for lack of another.
+	wasSlow := slices.ContainsFunc(c.findSources(extent), func(source importSource) bool {
+		return source.address == address && source.isSlow
+	})
+	isUsable := func(source importSource) bool { return source.address == address && (wasSlow || !source.isSlow) }
 	go func() {
 		for wakeup.Sleep(ctx, membership.TickInterval) {
-			if !slices.ContainsFunc(c.findSources(extent), hasAddress) {
+			if !slices.ContainsFunc(c.findSources(extent), isUsable) {
 				cancel()
 			}
 		}
