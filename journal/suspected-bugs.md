@@ -3,7 +3,6 @@
 Models noted these while reading the code or in runs under load. None is diagnosed.
 
 - One follower with a slow disk once delayed large commits by 1.3 s, and a third of them failed.
-- 500 concurrent large JSON commits to the sequencer's node change the epoch on three shared cores.
 - A damaged record of an archive's writer may block every erasure.
 - Two quick failovers may delay deadlines, and large transactions may be refused just after a failover.
 - A dead holder of an idle partition may delay the confirmation of a truncation.

@@ -2,6 +2,7 @@ package grpc
 
 import (
 	"bytes"
+	"runtime"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -9,7 +10,12 @@ import (
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/frontend/kvservice"
+	"github.com/seqkv/seqkv/internal/lane"
 )
+
+// largeDecodeSlots limits the JSON requests above lane.MaxSmallBytes that the process decodes at a time. Hundreds of
+// them would delay every other goroutine by seconds. The bodies of those that wait are charged to the API's budget.
+var largeDecodeSlots = make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2)
 
 // envelope is the request or the response of any method. It carries a decoding error to the handler,
 // which can give it a reason; connect would answer without one.
@@ -51,6 +57,10 @@ func (jsonCodec) Marshal(response any) ([]byte, error) {
 }
 
 func (c jsonCodec) Unmarshal(data []byte, target any) error {
+	if len(data) > lane.MaxSmallBytes {
+		largeDecodeSlots <- struct{}{}
+		defer func() { <-largeDecodeSlots }()
+	}
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	// Base64 has no commas, so each one separates two fields or elements.
 	elementCount := bytes.Count(data, []byte(","))

@@ -1,0 +1,35 @@
+package grpc
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/lane"
+)
+
+func TestOnlyLargeJSONRequestsWaitForADecodeSlot(t *testing.T) {
+	original := largeDecodeSlots
+	defer func() { largeDecodeSlots = original }()
+	synctest.Test(t, func(t *testing.T) {
+		largeDecodeSlots = make(chan struct{}, 1)
+		largeDecodeSlots <- struct{}{}
+		results := make(chan error, 2)
+		decodeRequest := func(paddingBytes int) {
+			var request envelope
+			_ = jsonCodec{method: frontend.MethodCommit}.Unmarshal([]byte("{}"+strings.Repeat(" ", paddingBytes)), &request)
+			results <- request.err
+		}
+		go decodeRequest(lane.MaxSmallBytes)
+		go decodeRequest(0)
+		synctest.Wait()
+		require.Len(t, results, 1)
+		<-largeDecodeSlots
+		require.NoError(t, <-results)
+		require.NoError(t, <-results)
+		require.Empty(t, largeDecodeSlots)
+	})
+}
