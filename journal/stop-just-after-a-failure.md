@@ -25,3 +25,5 @@ process promises to exit within the 120 s after which its supervisor kills it, a
 field `is_disk_stalled`, which earlier releases do not set.
 
 **The limit of 55 s, on real processes.** With one follower's disk stalled, the leader exited 56 s after SIGTERM with a warning, and commits stopped.
+
+**Other faults, on real processes.** Under load, `can-stop` refused directly after a follower was paused, isolated, cut off in one direction or given a stalled disk, and approved before each fault.

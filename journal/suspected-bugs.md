@@ -4,4 +4,3 @@ Models noted these while reading the code or in runs under load. None is diagnos
 
 - A damaged record of an archive's writer may block every erasure.
 - Two quick failovers may delay deadlines.
-- A dead holder of an idle partition may delay the confirmation of a truncation.

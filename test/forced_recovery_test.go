@@ -22,6 +22,7 @@ import (
 	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/store/bundled"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -421,17 +422,27 @@ func TestRefusedRecoveryLetsMissingReplicaReturn(t *testing.T) {
 	requireKeyCount(t, cluster, "z/", recoveryKeyCount)
 }
 
+// getQueueReplica returns what store reports about its replica of partition 1.
+func getQueueReplica(t *testing.T, cluster *harness.Cluster, store *devcluster.Process) (replica *clusterpb.ReplicaReport) {
+	t.Helper()
+	operator := bundled.NewOperator(&wire.Endpoint{}, []string{cluster.GetAdvertisedAddress(store)})
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		description, err := operator.Describe(ctx)
+		if err == nil {
+			replica = topology.FindReplicaReport(description.Reports[0], 1)
+		}
+		return err
+	}))
+	return replica
+}
+
 // waitForQueueLeader waits until isExpected says whether one of stores leads partition 1.
 func waitForQueueLeader(t *testing.T, cluster *harness.Cluster, stores []*devcluster.Process, isExpected bool) {
 	t.Helper()
-	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
 		hasLeader := false
 		for _, store := range stores {
-			description, err := bundled.NewOperator(&wire.Endpoint{}, []string{cluster.GetAdvertisedAddress(store)}).Describe(ctx)
-			if err != nil {
-				return err
-			}
-			replica := topology.FindReplicaReport(description.Reports[0], 1)
+			replica := getQueueReplica(t, cluster, store)
 			hasLeader = hasLeader || (replica.GetIsCurrent() && consensus.Role(replica.Role) == consensus.RoleLeader)
 		}
 		if hasLeader != isExpected {
@@ -458,6 +469,14 @@ func TestForcedRecoveryDiscardsBatchesWithoutEntries(t *testing.T) {
 	waitForQueueLeader(t, cluster, cluster.Stores[4:5], false)
 	heal()
 	waitForQueueLeader(t, cluster, cluster.Stores[3:5], true)
+	// Entries go to partition 0 until each store knows of that leader.
+	entryCount := getQueueReplica(t, cluster, cluster.Stores[4]).GetEntryCount()
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		if getQueueReplica(t, cluster, cluster.Stores[4]).GetEntryCount() == entryCount {
+			return errors.Join(harness.WaitForCommits(ctx, cluster.Clients), errors.New("partition 1 has no new entry"))
+		}
+		return nil
+	}))
 	commitKeys(t, cluster, "lost/")
 	// Without the first store, a commit needs the log of survivor.
 	cluster.Stores[0].Kill()

@@ -193,9 +193,10 @@ func (r *replica) sampleCommit() {
 }
 
 // isUnusable reports whether this replica leads, and member has no vote, lacks an entry that was committed one to two
-// peerTimeoutTicks ago, or has a full disk that the quorum of hasDiskSpace does without.
+// peerTimeoutTicks ago, has been silent for two, or has a full disk that the quorum of hasDiskSpace does without.
 func (r *replica) isUnusable(member *logpb.Member) bool {
 	return r.isLeader() && (member.IsLearner || r.getMatchIndex(member.Id) < r.commitSamples[0] ||
+		!r.hasSentMessage(member, 2*peerTimeoutTicks) ||
 		(r.getHealth(member)&healthDiskFull != 0 && r.hasDiskSpace()))
 }
 

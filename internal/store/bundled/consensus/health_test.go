@@ -82,3 +82,16 @@ func TestRemovalNeedsAQuorumThatWrites(t *testing.T) {
 		})
 	}
 }
+
+// With four voters, the second absent member is not demoted, and in an idle group it lacks no entry.
+func TestSilentVoterOfIdleGroupIsUnusable(t *testing.T) {
+	s, leader, followers := startDemotingGroup(1, 5, "")
+	names := []string{followers[0].name, followers[1].name}
+	s.stopNode(followers[0], true)
+	s.awaitVoterCount(4)
+	s.runFor(3 * time.Second)
+	require.Equal(t, names[:1], listUnusableMembers(leader))
+	s.stopNode(followers[1], true)
+	s.runFor(3 * time.Second)
+	require.ElementsMatch(t, names, listUnusableMembers(leader))
+}
