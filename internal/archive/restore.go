@@ -10,7 +10,9 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/progress"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -22,6 +24,8 @@ const (
 	deletionCostBytes = maxBatchBytes / txn.MaxOperations
 	// commitTimeout is how long a restore waits for one batch.
 	commitTimeout = 2 * time.Minute
+	// maxBeginAttempts limits the epochs in which a restore tries its first batch.
+	maxBeginAttempts = 10
 )
 
 // Verify checks the whole backup in input, which has byteCount bytes.
@@ -59,17 +63,12 @@ func Restore(
 // version and time that are known of its cluster. The first batch moves the version, so that a cluster with
 // partial data no longer counts as new.
 func runRestore(ctx context.Context, log store.Log, summary Summary, addChunks func(*restorer) error) (uint64, error) {
-	beginContext, cancel := context.WithTimeout(ctx, commitTimeout)
-	defer cancel()
-	state, err := log.Update(beginContext, &pb.Update{Kind: pb.Update_KIND_BEGIN_RESTORE})
-	if errors.Is(err, txn.ErrFenced) && state.GetRestoring() {
-		return 0, errors.New("the cluster has the partial data of another restore; restore into a new cluster")
-	}
+	state, err := beginRestore(ctx, log)
 	if err != nil {
 		return 0, err
 	}
 	r := &restorer{
-		ctx: ctx, log: log, state: state.CloneVT(), expiryClockLag: summary.ExpiryClockLag,
+		ctx: ctx, log: log, state: state, expiryClockLag: summary.ExpiryClockLag,
 		baseVersion: store.ChooseRestoredVersion(summary.Version, summary.Time, log.Now()),
 		horizon:     min(summary.Horizon, log.Now()), next: &pb.Dump{}, results: make(chan error, maxBatchesInFlight),
 	}
@@ -82,7 +81,20 @@ func runRestore(ctx context.Context, log store.Log, summary Summary, addChunks f
 			err,
 		)
 	}
+	// A node whose estimate of cluster time is behind would create IDs that precede the restore.
+	wakeup.Sleep(ctx, clustertime.MaxError)
 	return r.baseVersion, nil
+}
+
+// beginRestore returns the state in a new epoch, which no other restore uses.
+func beginRestore(ctx context.Context, log store.Log) (*pb.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	state, err := log.Update(ctx, &pb.Update{Kind: pb.Update_KIND_BEGIN_RESTORE})
+	if errors.Is(err, txn.ErrFenced) && state.GetRestoring() {
+		return nil, errors.New("the cluster has the partial data of another restore; restore into a new cluster")
+	}
+	return state.CloneVT(), err
 }
 
 type restorer struct {
@@ -165,7 +177,27 @@ func (r *restorer) finish() error {
 	return r.waitForBatches(0)
 }
 
+// sendBatch waits for the first batch. Until that is committed, a late retransmission of BEGIN_RESTORE raises the epoch.
 func (r *restorer) sendBatch() error {
+	if r.state.Version != 0 {
+		return r.startBatch()
+	}
+	first := r.next
+	for attemptCount := 1; ; attemptCount++ {
+		if err := r.startBatch(); err != nil {
+			return err
+		}
+		err := r.waitForBatches(0)
+		if !errors.Is(err, txn.ErrFenced) || attemptCount == maxBeginAttempts {
+			return err
+		} else if r.state, err = beginRestore(r.ctx, r.log); err != nil {
+			return err
+		}
+		r.next, r.inFlightCount = first.CloneVT(), 0
+	}
+}
+
+func (r *restorer) startBatch() error {
 	if err := r.waitForBatches(maxBatchesInFlight - 1); err != nil {
 		return err
 	}

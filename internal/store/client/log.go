@@ -19,6 +19,8 @@ const (
 	// updateAttemptTimeout is the time after which an update is tried on another store process.
 	// It leaves room for several attempts within one lease.
 	updateAttemptTimeout = 600 * time.Millisecond
+	// beginRestoreTimeout replaces it for BEGIN_RESTORE, whose repetition fences the epoch of the first attempt.
+	beginRestoreTimeout = 5 * time.Second
 	// maxLeaseLinks limits the connections that a Log keeps for updates.
 	maxLeaseLinks = 8
 )
@@ -99,8 +101,12 @@ func (l *Log) Update(ctx context.Context, update *pb.Update) (*pb.State, error) 
 	// A late answer to an earlier attempt is as good as the answer to the current one.
 	answers := make(chan *pb.UpdateResult, 1)
 	var attempts []Request
+	timeout := updateAttemptTimeout
+	if update.Kind == pb.Update_KIND_BEGIN_RESTORE {
+		timeout = beginRestoreTimeout
+	}
 	l.updateRoute.run(ctx, func(ctx context.Context, address string) bool {
-		ctx, cancel := context.WithTimeout(ctx, l.updateRoute.scaleTimeout(updateAttemptTimeout))
+		ctx, cancel := context.WithTimeout(ctx, l.updateRoute.scaleTimeout(timeout))
 		defer cancel()
 		if leaseLink, err := l.getLeaseLink(ctx, address); err == nil {
 			attempts = append(attempts, startUpdate(leaseLink, update, answers, cancel))
