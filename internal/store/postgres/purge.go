@@ -45,7 +45,8 @@ func (p *purge) Advance(ctx context.Context, releasedSequence uint64) error {
 		if err := tables.seek(ctx, releasedSequence); err != nil {
 			return err
 		}
-		g.releasedPosition.Store(tables.replica.position)
+		// The record at that position stays, because a later seek needs its state.
+		g.releasedPosition.Store(max(tables.replica.position-1, 0))
 		p.releasedSequence = releasedSequence
 	}
 	if records, err := tables.readRecords(ctx, 0, 0); err != nil {

@@ -43,3 +43,26 @@ func TestPurgeRemovesSamplesOfTheLog(t *testing.T) {
 	d.Apply(d.NewWinner(storetest.Add("counter", 1)))
 	d.CheckContent()
 }
+
+func TestPurgeKeepsTheBatchesAfterTheReleasedOne(t *testing.T) {
+	t.Parallel()
+	config := newConfig(pgtest.StartCluster(t))
+	config.timing, config.FeedRetention = fastTiming, store.DefaultFeedRetention
+	d := storetest.NewDriver(t, openGateways(t, config, 1))
+	g := d.Backends[0].(*Gateway)
+	d.Apply(d.NewWinner(storetest.Delete("erased")))
+	purge := g.NewPurge(store.Erasure{Version: d.State.Version, Sequence: d.State.Sequence})
+	require.ErrorIs(t, purge.Advance(t.Context(), 0), store.ErrLogRetained)
+	d.Apply(d.NewWinner(storetest.Put("key", "released")))
+	releasedSequence := d.State.Sequence
+	// No record of entries precedes this batch.
+	d.Apply()
+	require.Eventually(t, func() bool {
+		d.Apply(d.NewWinner(storetest.Add("counter", 1)))
+		return purge.Advance(t.Context(), releasedSequence) == nil
+	}, storetest.Timeout, retryDelay)
+	tables := g.newLogCursor()
+	changes, err := tables.expandAfter(t.Context(), &applier{}, releasedSequence)
+	require.NoError(t, err)
+	require.Equal(t, releasedSequence+1, changes[0].Batch.Sequence)
+}
