@@ -287,7 +287,7 @@ func (a *Archiver) trackHead(ctx context.Context) error {
 				return err
 			} else if err := a.probeObjects(ctx); err != nil {
 				return err
-			} else if err := a.waitUntilArchived(ctx, head); err != nil {
+			} else if err := a.waitUntilHeadArchived(ctx, head); err != nil {
 				return err
 			}
 			return a.putHead(ctx, head)

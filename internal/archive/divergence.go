@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // errDiverged stops an Archiver. Objects are named by sequence, so one archive cannot have both histories.
@@ -36,4 +37,18 @@ func (a *Archiver) fetchLaterHead(ctx context.Context) (Position, error) {
 		err = newDivergenceError(archived)
 	}
 	return head, err
+}
+
+// waitUntilHeadArchived is waitUntilArchived, but returns errDiverged if the log reaches the sequence of head at an earlier
+// version. Batches that a recovery has discarded can be written after fetchLaterHead.
+func (a *Archiver) waitUntilHeadArchived(ctx context.Context, head Position) error {
+	for {
+		if archived := *a.archived.Load(); comparePositions(archived, head) >= 0 {
+			return nil
+		} else if archived.Sequence >= head.Sequence {
+			return newDivergenceError(archived)
+		} else if !wakeup.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
 }

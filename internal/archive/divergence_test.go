@@ -90,3 +90,24 @@ func TestBaseWithPagesOfNewHistoryIsNeitherPublishedNorRestored(t *testing.T) {
 	require.ErrorContains(t, err, "--until-version 1")
 	a.requireRestorable(1)
 }
+
+// lateSegmentCluster calls onRead while it answers with the head of a new history.
+type lateSegmentCluster struct {
+	disconnectedCluster
+	onRead func()
+}
+
+func (c lateSegmentCluster) Read(context.Context, *pb.ReadRequest) (*pb.ReadResult, error) {
+	c.onRead()
+	return &pb.ReadResult{Sequence: 12, Version: 1 << 50}, nil
+}
+
+func TestDiscardedSegmentWrittenAfterReadOfHeadStopsArchiver(t *testing.T) {
+	t.Parallel()
+	a := NewArchiver(nil, openDirectory(t), testConfig)
+	a.setArchived(Position{Sequence: 10, Version: 1})
+	a.cluster = lateSegmentCluster{onRead: func() { a.setArchived(Position{Sequence: 110, Version: 101}) }}
+	ctx, cancel := context.WithTimeout(t.Context(), faultTimeout)
+	defer cancel()
+	require.ErrorIs(t, a.trackHead(ctx), errDiverged)
+}
