@@ -13,8 +13,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // Every object says by itself what it covers, and no object depends on the writer of another. So
@@ -32,6 +34,9 @@ const (
 	manifestName = "manifest"
 	progressName = "progress"
 	partPrefix   = "range-"
+
+	// maxManifestAttempts limits the reads of a manifest that is listed but absent.
+	maxManifestAttempts = 10
 
 	segmentPrefixFormat = logDirectory + "/%020d"
 	segmentNameFormat   = segmentPrefixFormat + "-%d-%d-%d-%d-%d"
@@ -210,7 +215,7 @@ func (r *repository) loadBases(ctx context.Context, c *catalog) error {
 			continue
 		}
 		base := &manifest{name: name}
-		err := r.getJSON(ctx, name, base)
+		err := r.getListedManifest(ctx, base)
 		if index := slices.IndexFunc(base.Parts, func(part string) bool { return !hasObject(part) }); index >= 0 {
 			err = newDamageError(base.Parts[index], fs.ErrNotExist)
 		}
@@ -235,6 +240,22 @@ func (r *repository) loadBases(ctx context.Context, c *catalog) error {
 		return a.Directory == b.Directory && a.End == b.End && slices.Equal(a.Parts, b.Parts)
 	})
 	return nil
+}
+
+// getListedManifest repeats the read of a manifest that is absent but still listed, because a proxy may have sent the 404.
+func (r *repository) getListedManifest(ctx context.Context, base *manifest) error {
+	for attemptCount := 1; ; attemptCount++ {
+		err := r.getJSON(ctx, base.name, base)
+		if !errors.Is(err, fs.ErrNotExist) || attemptCount == maxManifestAttempts {
+			return err
+		} else if names, listErr := r.objects.List(ctx, path.Dir(base.name), ""); listErr != nil {
+			return listErr
+		} else if !slices.Contains(names, base.name) || objectstore.HasDeleteMarker(ctx, r.objects, base.name) {
+			return err
+		} else if !wakeup.Sleep(ctx, retryDelay) {
+			return ctx.Err()
+		}
+	}
 }
 
 // findChain returns the segments that continue start without a gap, and the position after them.

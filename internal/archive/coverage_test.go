@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"path"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -197,5 +199,27 @@ func TestUnansweredRepairOfEarlierLogEnds(t *testing.T) {
 	a.cluster = silentCluster{a.cluster}
 	a.listCatalog()
 	require.Equal(t, []versionRange{{2, 3}}, a.knownGaps)
+	require.NoError(t, a.checkRestorable())
+}
+
+// brieflyAbsentManifests is an object store whose manifests are listed, but not found until endTime.
+type brieflyAbsentManifests struct {
+	objectstore.Store
+	endTime time.Time
+}
+
+func (s brieflyAbsentManifests) Get(ctx context.Context, name string) ([]byte, error) {
+	if isManifest(name) && time.Now().Before(s.endTime) {
+		return nil, fs.ErrNotExist
+	}
+	return s.Store.Get(ctx, name)
+}
+
+func TestBrieflyAbsentManifestIsNoGap(t *testing.T) {
+	t.Parallel()
+	a := newSteppedArchiver(t)
+	a.addBase()
+	a.objects = brieflyAbsentManifests{a.objects, time.Now().Add(time.Second)}
+	require.NoError(t, a.listCatalog().damage)
 	require.NoError(t, a.checkRestorable())
 }

@@ -27,7 +27,7 @@ const (
 	// syncIntervalBytes keeps each sync short, because a store may share the disk.
 	syncIntervalBytes = 4 << 20
 	rateBurstBytes    = 1 << 20
-	// maxBackupAttempts lets a backup find two damaged copies.
+	// maxBackupAttempts lets a backup find two faulty copies.
 	maxBackupAttempts = 3
 )
 
@@ -63,11 +63,12 @@ func Create(
 			summary, err = Write(ctx, source, output, bytesPerSecond, progressOutput)
 			return err
 		})
-		if !errors.Is(err, errCorruptCopy) || attemptCount == maxBackupAttempts {
+		isStoreFaulty := errors.Is(err, errCorruptCopy) || errors.Is(err, txn.ErrUnavailable)
+		if !isStoreFaulty || ctx.Err() != nil || attemptCount == maxBackupAttempts {
 			return summary, err
 		}
-		// The store now knows its damage, so the next snapshot is pinned on another copy.
-		slog.Warn("a copy is damaged, so the backup starts again", "error", err)
+		// The store is down, or now knows that it is damaged or slow, so the next snapshot is pinned on another copy.
+		slog.Warn("a copy is damaged or unavailable, so the backup starts again", "error", err)
 		if !wakeup.Sleep(ctx, retryDelay) {
 			return Summary{}, ctx.Err()
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // damagedSource fails its first backup after one chunk, like a store that finds damage in its copy.
@@ -39,6 +40,23 @@ func TestBackupStartsAgainAfterDamagedCopy(t *testing.T) {
 	actual, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, encodeSource(t, newFixedSource()), actual)
+}
+
+// silentSource fails its first backup like a store whose reads hang.
+type silentSource struct{ damagedSource }
+
+func (s *silentSource) Backup(ctx context.Context, emit func(*pb.Dump) error) error {
+	if err := s.damagedSource.Backup(ctx, emit); err != nil {
+		return txn.ErrUnavailable.Withf("i/o timeout")
+	}
+	return nil
+}
+
+func TestBackupStartsAgainAfterUnavailableStore(t *testing.T) {
+	t.Parallel()
+	source := &silentSource{damagedSource{fixedSource: newFixedSource()}}
+	_, err := Create(t.Context(), source, filepath.Join(t.TempDir(), "daily.backup"), 0, io.Discard)
+	require.NoError(t, err)
 }
 
 func TestKnownIssueStreamedBackupFailsAtDamagedCopy(t *testing.T) {
