@@ -8,6 +8,6 @@ Suggested by an independent model-run test of the archive. It was never released
 
 **Fix.** For both objects, EIO counts as damage. An archiver replaces a damaged fence by the version at which the log ends, because every erasure has extended the log through its own. An erasure writes the object again, and fails if it cannot read it back.
 
-**Test.** `TestUnreadableFenceStopsOnlyEarlierRows`.
+**Test.** `TestUnreadableFenceStopsOnlyEarlierRows` fails without the fix.
 
 **Cost.** Such an archiver cannot write lost segments from before that version again.
