@@ -12,6 +12,8 @@ Part of suspect-8. Found by a model-run review of the code.
 
 **Rejected.** A fence key that every import deletes would appear in watches, and may be outside a token's prefixes.
 
-**Tests.** `TestDelayedChunkDoesNotOverwriteResumedImport` and `TestDelayedChunkDoesNotCommitAfterRepeatedConflicts` fail without the fix. `TestImportOverwritesKeyThatKeepsChanging` shows progress.
+**Tests.** `TestDelayedChunkDoesNotOverwriteResumedImport` and `TestDelayedChunkDoesNotCommitAfterRepeatedConflicts` fail without the fix. `TestImportOverwritesKeyThatKeepsChanging` and `TestChunkIsImportedAfterRepeatedConflicts` show progress.
+
+**Limit.** The third release imported a chunk whose keys all change before each attempt, and this one fails: `TestKnownIssueImportFailsIfItsKeysChangeBeforeEachAttempt`. A read of an unwritten key would end the conflicts, but leaves the request valid for 5 s, in which a resumed import can pass it. Writing the contended keys at the end of the input was not tried, and would hold back the count from which an import resumes.
 
 **Cost.** One read without keys for each chunk of 512 KiB, and repetitions after conflicts. An import of 200,000 lines over 20 keys, all of which other clients wrote 700 times a second, took 14.8 s, against 5.0 s with the blind attempt (one run each on three shared cores).

@@ -1,6 +1,6 @@
 # A restore failed on a slow cluster
 
-Found by running the tests of the archive on overloaded cores, where 5 of 11 runs of the package failed.
+Found by running the tests of the archive on overloaded cores, where about half of the runs of the package failed.
 
 **Symptom.** The restore failed with `batch 1 has epoch 2, current epoch is 3`. Once, the first transaction after a restore got `ID_EXPIRED`.
 

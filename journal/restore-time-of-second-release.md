@@ -12,4 +12,6 @@ suspect-7. Found by a model-run review of the code.
 
 **Test.** `TestRestoreByTimeRefusesLaggingCommitOfEarlierID` fails without the fix. The case is refused on real processes.
 
-**Cost.** `--until-time` is refused for all that the second release archived, also without a lag.
+**Cost.** `--until-time` is refused for all that the second release archived, also without a lag: `TestKnownIssueRestoreByTimeRefusesSecondReleaseWithoutLag`. Stores of the third release report the lag before `finalize` too.
+
+**The refusal was not narrowed, by reasoning.** Such an archive has no upper bound for the lag. IDs and the horizon give only lower bounds. The absence of keys with deadlines proves nothing either, because the clock can lag until the deadline of a key that was deleted before the base.

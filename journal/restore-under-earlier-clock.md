@@ -14,4 +14,4 @@ suspect-6. Found by a model-run review of the code.
 
 **Tests.** `TestRepeatedRestoreUnderEarlierClockReusesNoVersion` and `TestRestoreRefusesClusterWithWrongClock`.
 
-**Cost.** Each further generation of such a cluster starts another 2⁴⁰ versions ahead. A restore cannot run on a machine whose own clock is wrong.
+**Cost.** Each further generation of such a cluster starts another 2⁴⁰ versions ahead. On a machine whose own clock is wrong, a restore needs `--ignore-local-clock` (`TestRestoreCanIgnoreLocalClock`), because it cannot tell which clock is right.

@@ -50,3 +50,16 @@ func TestRestoreRefusesClusterWithWrongClock(t *testing.T) {
 		lastVersion = version
 	}
 }
+
+func TestRestoreCanIgnoreLocalClock(t *testing.T) {
+	t.Parallel()
+	source, target := startClusterWithClockOffset(t, time.Hour), startClusterWithClockOffset(t, time.Hour)
+	version := commit(t, source.Clients[0], newPut("key", "")).Version
+	path := filepath.Join(source.GetDirectory(), "backup")
+	_, err := source.RunCommand(t.Context(), "backup", "--output", path, "--stores", source.StoreAddresses[0])
+	require.NoError(t, err)
+	_, err = target.RunCommand(t.Context(), "restore", "--input", path, "--stores", target.StoreAddresses[0], "--ignore-local-clock")
+	require.NoError(t, err)
+	require.Greater(t, commit(t, target.Clients[1], newPut("other", "")).Version, version)
+	require.True(t, read(t, target.Clients[1], "key").Items[0].Exists)
+}

@@ -1,11 +1,17 @@
 package archive
 
 import (
+	"context"
+	"io"
 	"path"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/knownissue"
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 )
 
 func TestResumedBaseHasManifestForEarlierReleases(t *testing.T) {
@@ -62,4 +68,43 @@ func TestRetentionOfConcurrentEarlierArchiverIsNoLoss(t *testing.T) {
 	a.extendLog()
 	require.Equal(t, []uint64{1, 4}, a.listCatalog().startVersions)
 	require.NoError(t, a.verifyAllVersions())
+}
+
+// No head shows the earlier archiver yet, as when it has just started.
+func TestKnownIssueRetentionOfConcurrentEarlierArchiverIsReportedAsLoss(t *testing.T) {
+	t.Parallel()
+	a := archiveTwoBases(t)
+	a.deleteOldestBase()
+	err := a.verifyAllVersions()
+	if err != nil {
+		require.ErrorContains(t, err, "cannot restore versions 1 to 3")
+	}
+	knownissue.ExpectFailure(t, "false-gap-with-mixed-archivers", err)
+}
+
+// secondReleaseCluster does not report the lag of its expiry clock, which is zero.
+type secondReleaseCluster struct{ Cluster }
+
+func (c secondReleaseCluster) FollowChanges(ctx context.Context, after uint64, emit func(*pb.ChangeBatch) error) error {
+	return c.Cluster.FollowChanges(ctx, after, func(batch *pb.ChangeBatch) error {
+		batch.ExpiryClockLag = nil
+		return emit(batch)
+	})
+}
+
+func TestKnownIssueRestoreByTimeRefusesSecondReleaseWithoutLag(t *testing.T) {
+	t.Parallel()
+	a := newSteppedArchiver(t)
+	a.addBase()
+	a.cluster = secondReleaseCluster{a.cluster}
+	// The commit must follow the end of the base, which is dated by another estimate of cluster time.
+	time.Sleep(2 * clustertime.MaxError)
+	outcome := a.source.put("key", "2")
+	a.extendLog()
+	_, err := PlanRestore(t.Context(), a.objects, RestorePoint{Time: new(time.UnixMicro(outcome.CommitTime))}, io.Discard)
+	if err != nil {
+		require.ErrorIs(t, err, errUnknownLag)
+		require.ErrorContains(t, err, "--until-version 2")
+	}
+	knownissue.ExpectFailure(t, "restore-time-of-second-release", err)
 }

@@ -2,6 +2,7 @@ package bulk_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/bulk"
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/seqkvtest"
 )
 
@@ -75,7 +77,8 @@ func TestImportOverwritesKeyThatKeepsChanging(t *testing.T) {
 	db := seqkvtest.StartCluster(t).DB
 	var writers sync.WaitGroup
 	defer writers.Wait()
-	summary, err := runImport(t, commitHookDatabase{db, func(*seqkv.Transaction) error {
+	summary, err := runImport(t, commitHookDatabase{db, func(transaction *seqkv.Transaction) error {
+		assert.Equal(t, "imported", string(transaction.Mutations[len(transaction.Mutations)-1].Value))
 		written, finish := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		writers.Go(func() {
 			defer finish()
@@ -86,6 +89,46 @@ func TestImportOverwritesKeyThatKeepsChanging(t *testing.T) {
 	}}, strings.Repeat(`{"key":"a","value":"imported"}`+"\n", seqkv.MaxOperations), 0)
 	require.NoError(t, err)
 	require.EqualValues(t, seqkv.MaxOperations, summary.KeyCount)
+}
+
+// Only the first chunk writes "first", and each of its first conflictCount attempts conflicts.
+func TestChunkIsImportedAfterRepeatedConflicts(t *testing.T) {
+	for _, conflictCount := range []int{4, 10, 11} {
+		synctest.Test(t, func(t *testing.T) {
+			db, attemptCount := newFakeDatabase(), 0
+			db.failCommit = func(*seqkv.Transaction) error {
+				if attemptCount++; attemptCount <= conflictCount {
+					return seqkv.ErrConflict
+				}
+				return nil
+			}
+			summary, err := runImport(t, db, `{"key":"first","value":"imported"}`+"\n"+twoChunks, 0)
+			require.NoError(t, err)
+			require.EqualValues(t, 3, summary.KeyCount)
+			require.Equal(t, conflictCount+2, attemptCount)
+			require.Equal(t, map[string]string{"first": "imported", "a": "new"}, db.rows)
+		})
+	}
+}
+
+// The import would fail after two minutes. The test ends it once each way to choose the read key has conflicted.
+func TestKnownIssueImportFailsIfItsKeysChangeBeforeEachAttempt(t *testing.T) {
+	t.Parallel()
+	const maxAttemptCount = 12
+	db := seqkvtest.StartCluster(t).DB
+	errTooManyAttempts, attemptCount := errors.New("every attempt has conflicted"), 0
+	_, err := runImport(t, commitHookDatabase{db, func(*seqkv.Transaction) error {
+		if attemptCount++; attemptCount > maxAttemptCount {
+			return errTooManyAttempts
+		}
+		return overwriteKey(t.Context(), db)
+	}}, strings.Repeat(`{"key":"a","value":"imported"}`+"\n", seqkv.MaxOperations), 0)
+	if err != nil {
+		require.ErrorIs(t, err, errTooManyAttempts)
+	} else {
+		requireValue(t, db, "a", "imported")
+	}
+	knownissue.ExpectFailure(t, "contended-import", err)
 }
 
 // slowLinkDatabase times out on a page of more than 10 rows.

@@ -54,6 +54,7 @@ nothing until the restore is complete. Its versions continue above any that the 
 	isVerifyOnly := flags.Bool("verify-only", false, "check the backup or archive and contact no cluster")
 	untilVersion := flags.Uint64("until-version", 0, "with --from: the last version to restore (default: all)")
 	untilTime := flags.String("until-time", "", "with --from: restore the commits through this time (RFC 3339)")
+	isLocalClockIgnored := flags.Bool("ignore-local-clock", false, "do not compare the new cluster's time with this machine's")
 	command.MarkFlagsMutuallyExclusive("until-version", "until-time")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		var point archive.RestorePoint
@@ -108,7 +109,7 @@ nothing until the restore is complete. Its versions continue above any that the 
 				return err
 			}
 			defer target.Close()
-			if err := checkRestoreClock(time.UnixMicro(target.Now()), app.WallClock()); err != nil {
+			if err := checkRestoreClock(time.UnixMicro(target.Now()), app.WallClock()); err != nil && !*isLocalClockIgnored {
 				return err
 			}
 		}
@@ -137,7 +138,7 @@ func checkRestoreClock(clusterTime, localTime time.Time) error {
 		return nil
 	}
 	return fmt.Errorf("the new cluster's time is %s and this machine's is %s, limit of their difference is %s; correct the "+
-		"clocks, and start a new cluster if its time is the wrong one",
+		"clocks, and start a new cluster if its time is the wrong one, or else add --ignore-local-clock",
 		clusterTime.UTC().Format(time.RFC3339), localTime.UTC().Format(time.RFC3339), maxRestoreClockOffset)
 }
 
