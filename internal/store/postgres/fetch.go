@@ -24,6 +24,24 @@ const (
 	fetchTimeout = 4 * time.Second
 	// scanCost caps the cost of a scan, most of which end far below their limit.
 	scanCost = 64
+	// maxSharedQueryKeys is the number of keys whose values cannot exceed txn.MaxReadBytes.
+	maxSharedQueryKeys = txn.MaxReadBytes / txn.MaxValueBytes
+	// maxLocalSummaryBytes is the size of the longest packed value that the gateway fetches to summarize it.
+	maxLocalSummaryBytes = 1 << 10
+)
+
+// The key queries return the key, the value or its replacement, the packed version, and the size of the value.
+const (
+	keyQuery = `SELECT key, value, version, octet_length(value) FROM rows WHERE key = ANY($1)`
+	// limitedKeyQuery returns NULL in place of each value if the values together exceed $2 bytes.
+	limitedKeyQuery = `SELECT key, CASE WHEN sum(octet_length(value)) OVER () <= $2 THEN value END, version,
+		octet_length(value) FROM rows WHERE key = ANY($1)`
+	// summaryQuery replaces a value of more than $2 bytes by the result of store.AppendPackedSummary. A negative
+	// version means that the value starts with a deadline.
+	summaryQuery = `SELECT key, CASE WHEN octet_length(value) <= $2 THEN value
+		WHEN version >= 0 THEN substr(sha256(value), 1, 21)
+		ELSE substr(value, 1, 8) || substr(sha256(substr(value, 9)), 1, 21) END, version,
+		octet_length(value) FROM rows WHERE key = ANY($1)`
 )
 
 // The scan queries return at most $3 rows, and stop after the row that exceeds $4 bytes.
@@ -180,7 +198,7 @@ func (g *Gateway) runFetcher() {
 // checkpoint last: the target is raised before rows change, so it bounds what the queries saw.
 func (s *session) runLookups(ctx context.Context, lookups ...*lookup) (tables tableRange, err error) {
 	batch := &pgx.Batch{}
-	queueKeyQuery(batch, lookups)
+	queueKeyQueries(batch, lookups)
 	for _, current := range lookups {
 		if len(current.outcomes) > 0 {
 			current.queueOutcomeQuery(batch)
@@ -200,7 +218,25 @@ func (s *session) runLookups(ctx context.Context, lookups ...*lookup) (tables ta
 	return tables, err
 }
 
-func queueKeyQuery(batch *pgx.Batch, lookups []*lookup) {
+// queueKeyQueries leaves large values on the server if a lookup needs only their summaries, or has too many of them.
+func queueKeyQueries(batch *pgx.Batch, lookups []*lookup) {
+	var shared, summarized []*lookup
+	for _, current := range lookups {
+		switch {
+		case current.summarize:
+			summarized = append(summarized, current)
+		case len(current.keys) > maxSharedQueryKeys:
+			queueKeyQuery(batch, []*lookup{current}, limitedKeyQuery, current.maxValueBytes)
+		default:
+			shared = append(shared, current)
+		}
+	}
+	queueKeyQuery(batch, shared, keyQuery)
+	queueKeyQuery(batch, summarized, summaryQuery, maxLocalSummaryBytes)
+}
+
+// queueKeyQuery passes the keys of lookups and then arguments to query.
+func queueKeyQuery(batch *pgx.Batch, lookups []*lookup, query string, arguments ...any) {
 	type waiter struct {
 		owner       *lookup
 		destination *cell
@@ -226,18 +262,21 @@ func queueKeyQuery(batch *pgx.Batch, lookups []*lookup) {
 			lastWaiters[viewString(item.key)] = len(waiters)
 		}
 	}
-	batch.Queue(`SELECT key, value, version FROM rows WHERE key = ANY($1)`, keys).Query(func(rows pgx.Rows) error {
+	batch.Queue(query, append([]any{keys}, arguments...)...).Query(func(rows pgx.Rows) error {
 		var values arena
 		for rows.Next() {
 			columns := rows.RawValues()
 			for next := lastWaiters[viewString(columns[0])]; next != 0; next = waiters[next-1].previous {
 				current, value := &waiters[next-1], columns[1]
-				version := binary.BigEndian.Uint64(columns[2])
+				version, byteCount := binary.BigEndian.Uint64(columns[2]), int(binary.BigEndian.Uint32(columns[3]))
 				if current.owner.summarize {
-					current.owner.summarizedBytes += uint64(len(value))
-					value = store.AppendPackedSummary(nil, version, value)
+					current.owner.summarizedBytes += uint64(byteCount)
+					if byteCount <= maxLocalSummaryBytes {
+						value = store.AppendPackedSummary(nil, version, value)
+					}
+					byteCount = len(value)
 				}
-				current.owner.valueBytes += len(value)
+				current.owner.valueBytes += byteCount
 				if current.owner.valueBytes <= current.owner.maxValueBytes {
 					*current.destination = cell{values.clone(value), version}
 				}
