@@ -250,7 +250,7 @@ func (r *repository) getListedManifest(ctx context.Context, base *manifest) erro
 			return err
 		} else if names, listErr := r.objects.List(ctx, path.Dir(base.name), ""); listErr != nil {
 			return listErr
-		} else if !slices.Contains(names, base.name) || objectstore.HasDeleteMarker(ctx, r.objects, base.name) {
+		} else if !slices.Contains(names, base.name) || objectstore.HasDeleteMarker(ctx, unwrapStore(r.objects), base.name) {
 			return err
 		} else if !wakeup.Sleep(ctx, retryDelay) {
 			return ctx.Err()

@@ -25,3 +25,11 @@ func (s mediaCheckingStore) Get(ctx context.Context, name string) (data []byte, 
 func (r *repository) withMediaChecks() *repository {
 	return &repository{objects: mediaCheckingStore{r.objects}, clusterID: r.clusterID}
 }
+
+// unwrapStore returns objects without its media checks, which hide that it is a bucket.
+func unwrapStore(objects objectstore.Store) objectstore.Store {
+	if checking, isWrapped := objects.(mediaCheckingStore); isWrapped {
+		return checking.Store
+	}
+	return objects
+}
