@@ -316,3 +316,49 @@ func TestReturnOfStoreWithLaterClusterTimeExpiresNothingEarly(t *testing.T) {
 		})
 	}
 }
+
+// TestStoreThatMissedFailoverDelaysNoDeadline pauses the preferred sequencer. Its successor commits, and is then paused
+// too. The first store returns and gets the lease again. Each store has its own boot clock.
+func TestStoreThatMissedFailoverDelaysNoDeadline(t *testing.T) {
+	t.Parallel()
+	const outageDuration = 6 * time.Second
+	for _, layout := range []string{"three", "postgres"} {
+		t.Run(layout, func(t *testing.T) {
+			t.Parallel()
+			cluster, _ := layouts[layout](t)
+			preferred, successor := cluster.Stores[0], cluster.Stores[1]
+			for _, node := range cluster.Nodes {
+				node.Command = append(node.Command, "--priority", "0")
+				require.NoError(t, node.Restart(newTimeoutContext(t, harness.RecoveryTimeout)))
+			}
+			for index, store := range cluster.Stores {
+				store.Command = append(store.Command, "--sequencer-priority", fmt.Sprint(max(2-index, 0)))
+				require.NoError(t, cluster.UpdateSettings(store, func(s *faultfs.Settings) { s.BootCount = uint64(index) }))
+				require.NoError(t, store.Restart(newTimeoutContext(t, harness.RecoveryTimeout)))
+			}
+			waitForPreferredSequencer := func() {
+				require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+					status, err := cluster.GetStatus(ctx)
+					if err == nil && status.Sequencer != preferred.Name {
+						err = fmt.Errorf("the sequencer is %q", status.Sequencer)
+					}
+					return err
+				}))
+				require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+			}
+			waitForPreferredSequencer()
+			db := cluster.Clients[3].DB
+			putRows(t, db, "lock/", 1, nil, db.NewID().Time()+time.Hour.Microseconds())
+			require.NoError(t, harness.SendSignal(preferred, syscall.SIGSTOP))
+			require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+			require.NoError(t, harness.SendSignal(successor, syscall.SIGSTOP))
+			defer func() { require.NoError(t, harness.SendSignal(successor, syscall.SIGCONT)) }()
+			time.Sleep(outageDuration)
+			require.NoError(t, harness.SendSignal(preferred, syscall.SIGCONT))
+			waitForPreferredSequencer()
+			lag := getMetric(t, preferred, "seqkv_sequencer_commit_clock_lag_seconds")
+			t.Logf("lag: %g s", lag)
+			require.Less(t, lag, outageDuration.Seconds()/2)
+		})
+	}
+}

@@ -884,7 +884,9 @@ type CommitClock struct {
 	BootId uint64 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Uptime int64  `protobuf:"varint,4,opt,name=uptime,proto3" json:"uptime,omitempty"`
 	// The State.clock_advance_count that lag reflects.
-	AdvanceCount  uint64 `protobuf:"varint,5,opt,name=advance_count,json=advanceCount,proto3" json:"advance_count,omitempty"`
+	AdvanceCount uint64 `protobuf:"varint,5,opt,name=advance_count,json=advanceCount,proto3" json:"advance_count,omitempty"`
+	// Batch.epoch. It is set only in State, and not by earlier releases.
+	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,6 +952,13 @@ func (x *CommitClock) GetUptime() int64 {
 func (x *CommitClock) GetAdvanceCount() uint64 {
 	if x != nil {
 		return x.AdvanceCount
+	}
+	return 0
+}
+
+func (x *CommitClock) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -2673,8 +2682,10 @@ type Member struct {
 	DeletedRowCount uint64 `protobuf:"varint,82,opt,name=deleted_row_count,json=deletedRowCount,proto3" json:"deleted_row_count,omitempty"`
 	// The gateway's View.steady_duration.
 	SteadyDuration int64 `protobuf:"varint,160,opt,name=steady_duration,json=steadyDuration,proto3" json:"steady_duration,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last epoch that steady_duration accounts for.
+	SteadyEpoch   uint64 `protobuf:"varint,161,opt,name=steady_epoch,json=steadyEpoch,proto3" json:"steady_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -2780,6 +2791,13 @@ func (x *Member) GetDeletedRowCount() uint64 {
 func (x *Member) GetSteadyDuration() int64 {
 	if x != nil {
 		return x.SteadyDuration
+	}
+	return 0
+}
+
+func (x *Member) GetSteadyEpoch() uint64 {
+	if x != nil {
+		return x.SteadyEpoch
 	}
 	return 0
 }
@@ -3380,13 +3398,14 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
 	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\x123\n" +
-	"\bprevious\x18\x04 \x01(\v2\x17.seqkv.wire.v1.RecoveryR\bprevious\"\x89\x01\n" +
+	"\bprevious\x18\x04 \x01(\v2\x17.seqkv.wire.v1.RecoveryR\bprevious\"\x9f\x01\n" +
 	"\vCommitClock\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x10\n" +
 	"\x03lag\x18\x02 \x01(\x03R\x03lag\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12\x16\n" +
 	"\x06uptime\x18\x04 \x01(\x03R\x06uptime\x12#\n" +
-	"\radvance_count\x18\x05 \x01(\x04R\fadvanceCount\"\xa6\x03\n" +
+	"\radvance_count\x18\x05 \x01(\x04R\fadvanceCount\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\xa6\x03\n" +
 	"\x06Update\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.seqkv.wire.v1.Update.KindR\x04kind\x126\n" +
 	"\tcandidate\x18\x02 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x14\n" +
@@ -3556,7 +3575,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x0eexpiry_entries\x18\x1e \x03(\fR\rexpiryEntries\x12\x1d\n" +
 	"\n" +
 	"expiry_end\x18\x1f \x01(\fR\texpiryEnd\x12)\n" +
-	"\x10summarized_bytes\x18( \x01(\x04R\x0fsummarizedBytes\"\xd3\x02\n" +
+	"\x10summarized_bytes\x18( \x01(\x04R\x0fsummarizedBytes\"\xf7\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3569,7 +3588,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\bhas_feed\x18P \x01(\bR\ahasFeed\x12+\n" +
 	"\x11heartbeat_latency\x18Q \x01(\x03R\x10heartbeatLatency\x12*\n" +
 	"\x11deleted_row_count\x18R \x01(\x04R\x0fdeletedRowCount\x12(\n" +
-	"\x0fsteady_duration\x18\xa0\x01 \x01(\x03R\x0esteadyDuration\"\xe3\x02\n" +
+	"\x0fsteady_duration\x18\xa0\x01 \x01(\x03R\x0esteadyDuration\x12\"\n" +
+	"\fsteady_epoch\x18\xa1\x01 \x01(\x04R\vsteadyEpoch\"\xe3\x02\n" +
 	"\vStoreStatus\x12\x18\n" +
 	"\abackend\x18\x01 \x01(\tR\abackend\x12\x1d\n" +
 	"\n" +

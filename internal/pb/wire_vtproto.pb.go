@@ -202,6 +202,7 @@ func (m *CommitClock) CloneVT() *CommitClock {
 	r.BootId = m.BootId
 	r.Uptime = m.Uptime
 	r.AdvanceCount = m.AdvanceCount
+	r.Epoch = m.Epoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -836,6 +837,7 @@ func (m *Member) CloneVT() *Member {
 	r.HeartbeatLatency = m.HeartbeatLatency
 	r.DeletedRowCount = m.DeletedRowCount
 	r.SteadyDuration = m.SteadyDuration
+	r.SteadyEpoch = m.SteadyEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1350,6 +1352,9 @@ func (this *CommitClock) EqualVT(that *CommitClock) bool {
 		return false
 	}
 	if this.AdvanceCount != that.AdvanceCount {
+		return false
+	}
+	if this.Epoch != that.Epoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2190,6 +2195,9 @@ func (this *Member) EqualVT(that *Member) bool {
 		return false
 	}
 	if this.SteadyDuration != that.SteadyDuration {
+		return false
+	}
+	if this.SteadyEpoch != that.SteadyEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3121,6 +3129,11 @@ func (m *CommitClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.AdvanceCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdvanceCount))
@@ -4686,6 +4699,13 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SteadyEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyEpoch))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.SteadyDuration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyDuration))
 		i--
@@ -5534,6 +5554,9 @@ func (m *CommitClock) SizeVT() (n int) {
 	if m.AdvanceCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdvanceCount))
 	}
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6202,6 +6225,9 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.SteadyDuration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyDuration))
+	}
+	if m.SteadyEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8093,6 +8119,25 @@ func (m *CommitClock) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AdvanceCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12404,6 +12449,25 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyEpoch", wireType)
+			}
+			m.SteadyEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15334,6 +15398,25 @@ func (m *CommitClock) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AdvanceCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19609,6 +19692,25 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SteadyDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyEpoch", wireType)
+			}
+			m.SteadyEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

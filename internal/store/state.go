@@ -56,7 +56,7 @@ func ApplyBatch(state *pb.State, batch *pb.Batch) (bool, error) {
 	state.CommitClock = nil
 	if state.MaxExpireTime > state.ExpiredThrough {
 		state.CommitClock = cmp.Or(batch.CommitClock.CloneVT(), &pb.CommitClock{})
-		state.CommitClock.Time = batch.Time
+		state.CommitClock.Time, state.CommitClock.Epoch = batch.Time, batch.Epoch
 	}
 	return true, nil
 }

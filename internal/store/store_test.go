@@ -7,6 +7,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/golden"
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -136,4 +137,20 @@ func FuzzApplyUpdate(f *testing.F) {
 		}
 		require.GreaterOrEqual(t, state.Epoch, newSampleState().Epoch)
 	})
+}
+
+func TestLastBatchesOfKnownEpochAreNoMissedEpoch(t *testing.T) {
+	state := &pb.State{Epoch: 1}
+	known := clustertime.GetPosition(state)
+	applyNextBatch := func() {
+		_, err := ApplyBatch(state, &pb.Batch{
+			Epoch: state.Epoch, Sequence: state.Sequence + 1, FirstVersion: 1, MaxExpireTime: 1,
+		})
+		require.NoError(t, err)
+	}
+	applyNextBatch()
+	require.NoError(t, ApplyUpdate(state, &pb.Update{Kind: pb.Update_KIND_ACQUIRE, Epoch: 1}))
+	require.False(t, known.HasMissedEpoch(clustertime.GetPosition(state)))
+	applyNextBatch()
+	require.True(t, known.HasMissedEpoch(clustertime.GetPosition(state)))
 }

@@ -8,10 +8,20 @@ import (
 	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // driftDivisor gives the share by which the monotonic clocks of two machines may differ in rate.
 const driftDivisor = 10_000
+
+const (
+	// measurementTimeout is how long after a missed epoch a standby waits for a peer's measurement of it. That takes one
+	// heartbeat from the peer to its store, and one from there to its node.
+	measurementTimeout = 1500 * time.Millisecond
+	// positionTimeout is how long a new standby waits for a heartbeat with the epoch of the last batch. It is below the
+	// time after which the stores evict a standby that does not acquire the lease.
+	positionTimeout = timing.ResponseTimeout * 3 / 4
+)
 
 var expiryClockLag = metrics.NewGauge("seqkv_sequencer_commit_clock_lag_seconds",
 	"Cluster time minus the expiry clock.")
@@ -29,6 +39,15 @@ type expiryClock struct {
 	advanceCount uint64
 }
 
+// continueFromState is continueFrom for the last batch of state, whose epoch is at most maxEpoch.
+func (c *expiryClock) continueFromState(state *pb.State, maxEpoch uint64, now resolver.Time) {
+	position := clustertime.GetPosition(state)
+	if position.BatchEpoch = min(position.BatchEpoch, maxEpoch); now.Position.HasMissedEpoch(position) {
+		now.Steady = 0
+	}
+	c.continueFrom(state.GetCommitClock(), now)
+}
+
 // continueFrom adopts the reading of the last batch, which is nil if no key has a deadline.
 func (c *expiryClock) continueFrom(last *pb.CommitClock, now resolver.Time) {
 	c.base, c.baseTime, c.lag, c.advanceCount = now.Cluster, now.Monotonic, last.GetLag(), last.GetAdvanceCount()
@@ -39,6 +58,19 @@ func (c *expiryClock) continueFrom(last *pb.CommitClock, now resolver.Time) {
 	default:
 		c.base = last.Time + min(max(now.Cluster-last.Lag-last.Time, 0), now.Steady.Microseconds())
 	}
+}
+
+// isWaitingForMeasurement reports whether a standby must not acquire the lease yet, because that would delay all
+// deadlines. A later correction would shorten the TTLs that were set meanwhile.
+func (m *Machine) isWaitingForMeasurement() bool {
+	isPositionStale := m.now.Position.HasMissedEpoch(clustertime.GetPosition(m.state))
+	if m.now.Steady >= measurementTimeout && (!isPositionStale || m.now.Monotonic-m.claimTime >= positionTimeout) {
+		return false
+	}
+	next := m.expiryClock
+	next.continueFromState(m.state, m.state.Epoch, m.now)
+	return m.now.Cluster-next.lag-next.base > clustertime.MaxError.Microseconds() &&
+		!m.hasReached(m.now.Monotonic+timing.TickInterval)
 }
 
 func (c *expiryClock) getUptime(now resolver.Time) int64 {

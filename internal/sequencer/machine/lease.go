@@ -25,6 +25,7 @@ type lease struct {
 	epoch uint64
 	// claimedSequence was the last batch when this Machine became the standby.
 	claimedSequence uint64
+	claimTime       time.Duration
 
 	isRenewing     bool
 	lastRenewal    time.Duration
@@ -55,7 +56,7 @@ func (m *Machine) sendUpdate(update *pb.Update) {
 }
 
 func (m *Machine) claim() {
-	m.phaseDeadline = m.now.Monotonic + m.leaseDuration
+	m.claimTime, m.phaseDeadline = m.now.Monotonic, m.now.Monotonic+m.leaseDuration
 	m.sendUpdate(&pb.Update{Kind: pb.Update_KIND_CLAIM_STANDBY})
 }
 
@@ -170,6 +171,7 @@ func (m *Machine) advanceStandby() {
 		m.setPhase(PhaseEnded, nil)
 	case m.isShuttingDown:
 		m.vacate(nil)
+	case m.isWaitingForMeasurement():
 	case (m.state.Holder == nil || hasHolderSlot) && !m.state.Restoring && m.hasReached(m.nextAcquire):
 		m.sendUpdate(&pb.Update{Kind: pb.Update_KIND_ACQUIRE, Epoch: m.state.Epoch})
 		m.setPhase(PhaseAcquiring, nil)

@@ -10,7 +10,6 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -60,11 +59,7 @@ type pipeline struct {
 func (m *Machine) startPipeline(cause error) {
 	m.acknowledgedSequence = m.acquiredState.Sequence
 	m.horizon.continueFrom(m.acquiredState.Horizon, m.now)
-	now, lastBatch := m.now, clustertime.Position{Epoch: m.acquiredState.Epoch - 1, Sequence: m.acquiredState.Sequence}
-	if now.Position.HasMissedEpoch(lastBatch) {
-		now.Steady = 0
-	}
-	m.expiryClock.continueFrom(m.acquiredState.CommitClock, now)
+	m.expiryClock.continueFromState(m.acquiredState, m.acquiredState.Epoch-1, m.now)
 	m.lastCut = m.now.Monotonic
 	m.queue.drainEarly(m.environment)
 	m.setPhase(PhaseHolding, cause)

@@ -13,7 +13,9 @@ type clockEstimate struct {
 	offset int64
 	// lastStep is the time since Client.start at which offset last grew by more than clustertime.MaxError.
 	lastStep time.Duration
-	position clustertime.Position
+	// verifiedSince is the earliest start of a store's steady duration since the client last missed an epoch.
+	verifiedSince time.Duration
+	position      clustertime.Position
 }
 
 // observeTime corrects the estimate by the time of view, which a store read between sent and received.
@@ -31,8 +33,10 @@ func (c *Client) observeTime(view *pb.View, sent, received time.Duration) {
 			next.lastStep = storeStep
 		case next.offset-previous.offset > clustertime.MaxError.Microseconds():
 			next.lastStep = received
-		case previous.position.HasMissedEpoch(next.position):
-			next.lastStep = max(next.lastStep, storeStep)
+		}
+		next.verifiedSince = min(next.verifiedSince, storeStep)
+		if previous.position.HasMissedEpoch(next.position) {
+			next.verifiedSince = storeStep
 		}
 		if next == *previous || c.clock.CompareAndSwap(previous, &next) {
 			return
@@ -42,10 +46,14 @@ func (c *Client) observeTime(view *pb.View, sent, received time.Duration) {
 
 func (c *Client) readClock() clustertime.Reading {
 	estimate, instant := c.clock.Load(), time.Now()
+	if state := c.GetView().GetState(); state.GetCommitClock() != nil && state.Epoch > estimate.position.Epoch {
+		// A standby can continue the expiry clock only after a heartbeat with the epoch of the last batch.
+		c.requestCheck()
+	}
 	elapsed := instant.Sub(c.start)
 	return clustertime.Reading{
-		Instant: instant, Time: estimate.offset + elapsed.Microseconds(), Steady: elapsed - estimate.lastStep,
-		Position: estimate.position,
+		Instant: instant, Time: estimate.offset + elapsed.Microseconds(),
+		Steady: elapsed - max(estimate.lastStep, estimate.verifiedSince), Position: estimate.position,
 	}
 }
 

@@ -38,21 +38,27 @@ type Reading struct {
 	Time    int64
 	// Steady is a duration up to Instant in which cluster time has not stepped forward.
 	Steady time.Duration
-	// Position is the last one that Steady accounts for. Only a client of the stores sets it.
+	// Position is the last one that Steady accounts for.
 	Position Position
 }
 
 // Position is the epoch and the last batch of a state of the cluster.
-type Position struct{ Epoch, Sequence uint64 }
+type Position struct {
+	Epoch, Sequence uint64
+	// BatchEpoch is an upper bound of the epoch of batch Sequence.
+	BatchEpoch uint64
+}
 
 // GetPosition accepts a nil state.
-func GetPosition(state *pb.State) Position { return Position{state.GetEpoch(), state.GetSequence()} }
+func GetPosition(state *pb.State) Position {
+	return Position{state.GetEpoch(), state.GetSequence(), cmp.Or(state.GetCommitClock().GetEpoch(), state.GetEpoch())}
+}
 
 // HasMissedEpoch reports whether next may have batches of an epoch that a process at p has not seen. The other stores
 // may have restarted cluster time for that epoch, behind the time of this process. Its Steady then does not measure
 // the time since those batches.
 func (p Position) HasMissedEpoch(next Position) bool {
-	return next.Epoch > p.Epoch && next.Sequence > p.Sequence
+	return next.BatchEpoch > p.Epoch && next.Sequence > p.Sequence
 }
 
 var offsetGauge = metrics.Factory.NewGauge(prometheus.GaugeOpts{
@@ -70,9 +76,11 @@ type Clock struct {
 	mutex sync.Mutex
 	// line.startTime is zero while the clock is not running.
 	line timeLine
-	// lastStep is when Observe last advanced the clock by more than MaxError, or ObservePosition saw a missed epoch.
+	// lastStep is when Observe last advanced the clock by more than MaxError.
 	lastStep time.Time
-	position Position
+	// verifiedSince is when ObservePosition last saw a missed epoch, or the earlier start of a peer's Steady.
+	verifiedSince time.Time
+	position      Position
 	// firstStep is when Observe started the clock.
 	firstStep time.Time
 	// wallOffset is cluster time minus the wall clock at the last call of Adjust.
@@ -127,7 +135,10 @@ func (c *Clock) Read() Reading {
 	if c.line.startTime == 0 {
 		return Reading{Instant: instant}
 	}
-	return Reading{Instant: instant, Time: c.line.moveTo(instant).startTime, Steady: instant.Sub(c.lastStep)}
+	return Reading{
+		Instant: instant, Time: c.line.moveTo(instant).startTime,
+		Steady: min(instant.Sub(c.lastStep), instant.Sub(c.verifiedSince)), Position: c.position,
+	}
 }
 
 // getLine returns c.line as of now. It requires c.mutex.
@@ -152,16 +163,22 @@ func (c *Clock) Observe(clusterTime int64) {
 	}
 }
 
-// ObservePeer is Observe for the Time and Steady of a peer's Reading. Unless c has stepped since its start, it adopts
-// the Steady of a peer with the same time, which has measured the interval before that start.
-func (c *Clock) ObservePeer(clusterTime, steadyMicroseconds int64) {
+// ObservePeer is Observe for the Time, Steady and Position of a peer's Reading. A peer that has the same time and has
+// missed no epoch has measured the epochs that c has missed. Unless c has stepped since its start, c also adopts the
+// interval that the peer has measured before that start.
+func (c *Clock) ObservePeer(clusterTime, steadyMicroseconds int64, position Position) {
 	c.Observe(clusterTime)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	line := c.getLine()
+	if line.startTime-clusterTime > MaxError.Microseconds() || position.HasMissedEpoch(c.position) {
+		return
+	}
 	peerStep := line.start.Add(-time.Duration(steadyMicroseconds) * time.Microsecond)
-	if line.startTime-clusterTime <= MaxError.Microseconds() && c.lastStep.Sub(c.firstStep) <= startupDuration &&
-		peerStep.Before(c.lastStep) {
+	if peerStep.Before(c.verifiedSince) {
+		c.verifiedSince = peerStep
+	}
+	if c.lastStep.Sub(c.firstStep) <= startupDuration && peerStep.Before(c.lastStep) {
 		c.lastStep = peerStep
 	}
 }
@@ -171,7 +188,7 @@ func (c *Clock) ObservePosition(position Position) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.position.HasMissedEpoch(position) {
-		c.lastStep = c.getInstant()
+		c.verifiedSince = c.getInstant()
 	}
 	c.position = position
 }

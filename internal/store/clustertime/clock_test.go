@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/pb"
 )
 
 // testCluster is three clocks on one simulated monotonic clock.
@@ -100,4 +102,35 @@ func TestZeroDoesNotStartTheClock(t *testing.T) {
 	clock.Adjust(time.Now(), true)
 	require.False(t, clock.IsRunning())
 	require.Zero(t, clock.Now())
+}
+
+func newState(epoch, sequence, batchEpoch uint64) *pb.State {
+	return &pb.State{Epoch: epoch, Sequence: sequence, CommitClock: &pb.CommitClock{Epoch: batchEpoch}}
+}
+
+func TestSteadyDurationAfterFailover(t *testing.T) {
+	const age = time.Minute
+	before, after := GetPosition(newState(1, 10, 1)), GetPosition(newState(2, 20, 2))
+	for name, test := range map[string]struct {
+		state          *pb.State
+		peerPosition   Position
+		peerDelay      time.Duration
+		expectedSteady time.Duration
+	}{
+		"last batches of the known epoch": {newState(2, 20, 1), before, time.Second, age},
+		"state of an earlier release":     {newState(2, 20, 0), before, 0, 0},
+		"peer has seen the missed epoch":  {newState(2, 20, 2), after, 0, age},
+		"peer has missed the epoch too":   {newState(2, 20, 2), before, 0, 0},
+		"peer has an earlier time":        {newState(2, 20, 2), after, time.Second, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 0)
+			clock := &c.clocks[0]
+			clock.ObservePosition(before)
+			c.runFor(age)
+			clock.ObservePosition(GetPosition(test.state))
+			clock.ObservePeer(clock.Now()-test.peerDelay.Microseconds(), age.Microseconds(), test.peerPosition)
+			require.Equal(t, test.expectedSteady, clock.Read().Steady)
+		})
+	}
 }

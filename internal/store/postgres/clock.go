@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
@@ -39,12 +40,25 @@ func (g *Gateway) startClock(ctx context.Context, s *session) error {
 		if first != 0 && latest != first {
 			peer := &pb.Member{}
 			err := peer.UnmarshalVT(encoded)
-			g.clock.ObservePeer(latest, peer.SteadyDuration)
+			g.observePeerClock(latest, peer)
 			return err
 		}
 		first = latest
 	}
 	return g.seedClock(ctx, s, latest)
+}
+
+func (g *Gateway) observePeerClock(heartbeatTime int64, peer *pb.Member) {
+	g.clock.ObservePeer(heartbeatTime, peer.SteadyDuration, clustertime.Position{Epoch: peer.SteadyEpoch})
+}
+
+// getHeartbeatInterval is shorter just after a missed epoch, so that the gateway reads a peer's heartbeat whose age
+// is below clustertime.MaxError.
+func (g *Gateway) getHeartbeatInterval() time.Duration {
+	if g.clock.Read().Steady < peerWaitTimeout {
+		return clustertime.MaxError / 2
+	}
+	return heartbeatInterval
 }
 
 // seedClock stores the wall clock as this gateway's first heartbeat, unless the time of the others

@@ -76,11 +76,12 @@ func (m *membership) isOwnerSlowerThan(name string) bool {
 }
 
 func (g *Gateway) newMember(health string) *pb.Member {
+	reading := g.clock.Read()
 	return &pb.Member{
 		Name: g.config.Name, Address: g.config.Address, Role: "gateway", Health: health,
 		HasFeed:  g.feedCount.Load() > 0,
 		Sequence: g.replica.Load().overlay.getApplied().Sequence, Build: buildinfo.GetVersion(),
-		MaxVersion: wire.MaxVersion, SteadyDuration: g.clock.Read().Steady.Microseconds(),
+		MaxVersion: wire.MaxVersion, SteadyDuration: reading.Steady.Microseconds(), SteadyEpoch: reading.Position.Epoch,
 		HeartbeatLatency: g.heartbeatLatency.Load(), DeletedRowCount: g.deletedRowCount.Load(),
 	}
 }
@@ -111,7 +112,7 @@ func (g *Gateway) runHeartbeats() {
 		select {
 		case <-g.ctx.Done():
 		case <-g.heartbeatRequested:
-		case <-time.After(heartbeatInterval):
+		case <-time.After(g.getHeartbeatInterval()):
 		}
 	}
 	decision := g.lastDecision.Load()
@@ -160,6 +161,9 @@ func (g *Gateway) sendHeartbeat(s *session) error {
 	g.clock.Observe(slices.Max(times))
 	g.clock.Adjust(g.config.WallClock(), slices.Max(times)-slices.Min(times) <= memberTimeout.Microseconds())
 	for index, member := range next.members {
+		if member.Name != g.config.Name {
+			g.observePeerClock(times[index], member)
+		}
 		// Ages are relative to the newest heartbeat, so that a slow commit does not age all of them.
 		if age := time.Duration(slices.Max(times)-times[index]) * time.Microsecond; age > memberTimeout {
 			member.Health, member.MaxVersion = fmt.Sprintf("no heartbeat for %s", age.Round(time.Second)), 0

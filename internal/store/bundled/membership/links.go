@@ -113,11 +113,7 @@ func (t *Tracker) receiveReport(p *Peer, meter *roundTripMeter, conn *wire.Conn,
 		meter.addEcho(roundTrip)
 	}
 	t.OfferState(report.State)
-	if clustertime.GetPosition(report.State).HasMissedEpoch(clustertime.GetPosition(t.GetState())) {
-		t.config.Clock.Observe(report.Time)
-	} else {
-		t.config.Clock.ObservePeer(report.Time, report.SteadyDuration)
-	}
+	t.config.Clock.ObservePeer(report.Time, report.SteadyDuration, clustertime.GetPosition(report.State))
 	wasLive, previous := p.isLive(), p.report.Load()
 	p.SetReport(report)
 	if !wasLive || affectsRouting(previous.Report, report) {
