@@ -141,13 +141,16 @@ func TestLostResendRequestNeedsNoFallbackLookup(t *testing.T) {
 
 // startClusterThatLosesResendRequests returns stores that drop every other entry, and then report a gap in the verdicts.
 func startClusterThatLosesResendRequests(t *testing.T) *harness.Cluster {
-	binary := buildPatchedBinary(t, "..", sourcePatch{
+	return startCluster(t, harness.Options{Options: devcluster.Options{Binary: buildStoreThatLosesResendRequests(t)}})
+}
+
+func buildStoreThatLosesResendRequests(t *testing.T) string {
+	return buildPatchedBinary(t, "..", sourcePatch{
 		"internal/store/server/session.go", "s.enqueueCount++", `if s.enqueueCount++; s.enqueueCount%2 == 1 {
 			s.conn.Send(wire.Frame{Type: store.TypeRelayState}, &pb.RelayState{IsLinked: true})
 			return nil
 		}`,
 	})
-	return startCluster(t, harness.Options{Options: devcluster.Options{Binary: binary}})
 }
 
 func TestKnownIssueLostResendRequestDelaysLargeEntry(t *testing.T) {
@@ -156,6 +159,23 @@ func TestKnownIssueLostResendRequestDelaysLargeEntry(t *testing.T) {
 	commit(t, cluster.Clients[0], newPut("key", strings.Repeat("v", 64<<10)))
 	var symptom error
 	if count := getCounter(t, cluster.Nodes[0], "seqkv_fallback_lookups_total"); count > 0 {
+		symptom = fmt.Errorf("the node made %v fallback lookups", count)
+	}
+	knownissue.ExpectFailure(t, "suspect-31", symptom)
+}
+
+// This is the case that resendAfterGap keeps out of TestUpgradeInAnyOrderNeedsNoFallbackLookup.
+func TestKnownIssueLostResendRequestDelaysSecondRelease(t *testing.T) {
+	t.Parallel()
+	c := startMixedCluster(t)
+	c.swapBinary(buildStoreThatLosesResendRequests(t), c.Stores...)
+	const counterName = "seqkv_fallback_lookups_total"
+	countBefore := getCounter(t, c.Nodes[0], counterName)
+	for range 2 {
+		require.Equal(t, history.Committed, commit(t, c.Clients[0], newAdd("counter", 1)).Status)
+	}
+	var symptom error
+	if count := getCounter(t, c.Nodes[0], counterName) - countBefore; count > 0 {
 		symptom = fmt.Errorf("the node made %v fallback lookups", count)
 	}
 	knownissue.ExpectFailure(t, "suspect-31", symptom)
