@@ -108,10 +108,13 @@ func (db *DB) RunTransaction(
 	}
 	defer reservation.Release()
 	var firstLossTime time.Time
+	startTime, expiryCutoff := time.Now(), int64(0)
 	for attempt := 1; ; attempt++ {
 		tx := newTxn(db, settings.idempotencyKey)
 		tx.isRetry, tx.reservation, tx.request.IdempotencyTTL = attempt > 1, reservation, settings.idempotencyTTL
+		tx.startTime, tx.expiryCutoff = startTime, expiryCutoff
 		outcome, err := tx.runAttempt(ctx, function)
+		expiryCutoff = tx.expiryCutoff
 		isRetryable := errors.Is(tx.err, ErrSnapshotExpired) && outcome == nil
 		if outcome != nil {
 			if outcome.Status == StatusCommitted || outcome.Status == StatusDuplicate {

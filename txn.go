@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/overlay"
@@ -35,6 +36,10 @@ type Txn struct {
 	writes                 *overlay.Index
 	isIdempotencyKeyUnread bool
 	isRetry                bool
+	// startTime precedes the first attempt. expiryCutoff is a lower bound of the expiry clock at that time, or zero
+	// before the first read.
+	startTime    time.Time
+	expiryCutoff int64
 	// reservation is nil unless the transaction has waited for admission.
 	reservation *flow.Reservation
 	// mayBeInUse is set after a failed call, whose transport may still refer to txnBuffers.

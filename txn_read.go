@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/overlay"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -87,7 +89,9 @@ func (tx *Txn) fetchItems(ctx context.Context, keys [][]byte) ([]Item, error) {
 	if err != nil {
 		return nil, tx.failAttempt(err)
 	}
-	tx.request.ReadVersion, tx.request.HasReadVersion = response.ReadVersion, true
+	if err := tx.adoptResponse(ctx, response); err != nil {
+		return nil, err
+	}
 	if readsIdempotencyKey {
 		tx.checkIdempotencyKey(response.Entries[len(keys)])
 		if tx.err != nil {
@@ -95,6 +99,37 @@ func (tx *Txn) fetchItems(ctx context.Context, keys [][]byte) ([]Item, error) {
 		}
 	}
 	return slices.Clip(response.Entries[:len(keys)]), nil
+}
+
+// adoptResponse makes the version of response the snapshot. It fails the attempt if response has a key that had
+// expired before the first attempt, which the node does not check for a read at a version. The keys that expire
+// later are not checked, so that the retries end.
+func (tx *Txn) adoptResponse(ctx context.Context, response *ReadResponse) error {
+	isFirstRead := !tx.request.HasReadVersion
+	tx.request.ReadVersion, tx.request.HasReadVersion = response.ReadVersion, true
+	if tx.expiryCutoff == 0 {
+		margin := time.Since(tx.startTime) + clustertime.MaxError
+		tx.expiryCutoff = response.TransactionID.Time() - response.ExpiryClockLag - margin.Microseconds()
+	}
+	var keys [][]byte
+	var versions []uint64
+	for _, item := range response.Entries {
+		if !isFirstRead && item.ExpireTime != 0 && item.ExpireTime <= tx.expiryCutoff {
+			keys, versions = append(keys, item.Key), append(versions, item.Version)
+		}
+	}
+	if keys == nil {
+		return nil
+	}
+	// A fresh read waits for the deletion of the keys that have expired by the sequencer's clock.
+	fresh, err := tx.db.backend.Read(ctx, ReadRequest{Keys: keys})
+	if err != nil {
+		return tx.failAttempt(err)
+	}
+	if !slices.EqualFunc(fresh.Entries, versions, func(item Item, version uint64) bool { return item.Version == version }) {
+		return tx.failAttempt(ErrSnapshotExpired.Withf("snapshot has a key that expired before the transaction began"))
+	}
+	return nil
 }
 
 // markContext keeps the first request from waiting for admission if the transaction has already waited, or if it is

@@ -44,7 +44,9 @@ func (tx *Txn) fetchPage(ctx context.Context, keyRange Range, limit int, reverse
 	if err != nil {
 		return nil, tx.failAttempt(err)
 	}
-	tx.request.ReadVersion, tx.request.HasReadVersion = page.ReadVersion, true
+	if err := tx.adoptResponse(ctx, &page.ReadResponse); err != nil {
+		return nil, err
+	}
 	return page, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,30 +17,67 @@ import (
 	"github.com/seqkv/seqkv/test/harness"
 )
 
-func TestKnownIssueSecondReadReturnsExpiredKey(t *testing.T) {
-	t.Parallel()
+// startClusterWithExpiredKey returns a cluster without a sequencer, in which session/00000 expired 1 s ago.
+func startClusterWithExpiredKey(t *testing.T) *harness.Cluster {
 	const ttl = 3 * time.Second
 	cluster, _ := layouts["three-node"](t)
 	db := cluster.Clients[3].DB
 	putRows(t, db, "session/", 1, nil, db.NewID().Time()+ttl.Microseconds())
-	// Expiry is behind while there is no sequencer.
 	killAll(cluster.Nodes)
 	time.Sleep(ttl + time.Second)
+	return cluster
+}
+
+// The libraries for Python, C# and C++ send these two reads for a transaction.
+func TestKnownIssueSecondReadReturnsExpiredKey(t *testing.T) {
+	t.Parallel()
+	db := startClusterWithExpiredKey(t).Clients[3].DB
+	response, err := db.Read(t.Context(), seqkv.ReadRequest{Keys: [][]byte{[]byte("player")}})
+	require.NoError(t, err)
+	response, err = db.Read(t.Context(), seqkv.ReadRequest{
+		Keys: [][]byte{[]byte("session/00000")}, ReadVersion: response.ReadVersion, HasReadVersion: true,
+	})
 	var symptom error
-	_, err := db.RunTransaction(t.Context(), func(tx *seqkv.Txn) error {
-		if _, err := tx.Get(t.Context(), []byte("player")); err != nil {
-			return err
-		}
-		item, err := tx.Get(t.Context(), []byte("session/00000"))
-		if item.Exists {
-			symptom = errors.New("a transaction that began after the deadline has read the key")
-		}
-		return err
-	}, seqkv.WithMaxAttempts(1))
 	if !errors.Is(err, seqkv.ErrSnapshotExpired) {
 		require.NoError(t, err)
+		if response.Entries[0].Exists {
+			symptom = errors.New("a transaction that began after the deadline has read the key")
+		}
 	}
 	knownissue.ExpectFailure(t, "suspect-16", symptom)
+}
+
+func TestTransactionReadsNoKeyThatExpiredBeforeItsStart(t *testing.T) {
+	t.Parallel()
+	key := []byte("session/00000")
+	for name, checkExists := range map[string]func(*seqkv.Txn) (bool, error){
+		"get": func(tx *seqkv.Txn) (bool, error) {
+			item, err := tx.Get(t.Context(), key)
+			return item.Exists, err
+		},
+		"scan": func(tx *seqkv.Txn) (bool, error) {
+			page, err := tx.Scan(t.Context(), seqkv.ScanRequest{Prefix: key})
+			return err == nil && len(page.Entries) > 0, err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startClusterWithExpiredKey(t)
+			startSequencer := sync.OnceValue(cluster.Nodes[0].Start)
+			require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+				_, err := cluster.Clients[3].DB.RunTransaction(ctx, func(tx *seqkv.Txn) error {
+					if _, err := tx.Get(ctx, []byte("player")); err != nil {
+						return err
+					}
+					require.NoError(t, startSequencer())
+					exists, err := checkExists(tx)
+					require.False(t, exists)
+					return err
+				})
+				return err
+			}))
+		})
+	}
 }
 
 func TestKnownIssueFailoversDelayLoweredRetention(t *testing.T) {
