@@ -6,4 +6,6 @@
 
 **Not fixed.** A large entry may still be waiting at two gates, so an earlier resend would double a backlog. The released node cannot be changed.
 
-**Test.** `TestKnownIssueLostResendRequestDelaysLargeEntry`.
+**The upgrade tests.** `TestUpgradeInAnyOrderNeedsNoFallbackLookup` patches `b5e2587` to avoid this case, which fits the one failure in CI whose history was kept. On the unchanged release, two forced losses gave two fallback lookups. The other known cause of a failure is an outage of the log of over 1 s. `TestFaultsInMixedCluster` runs the unchanged `b5e2587` under faults, and `TestUpgradeFromVersion5UnderFaults` the unchanged `90a87b3`.
+
+**Tests.** `TestKnownIssueLostResendRequestDelaysLargeEntry` and `TestKnownIssueLostResendRequestDelaysSecondRelease`.

@@ -1,4 +1,4 @@
-# The second read of a transaction returns an expired key (open)
+# The second read of a transaction returns an expired key (fixed for Go only)
 
 suspect-16. Found by an independent model-run test of expiry.
 
@@ -10,4 +10,10 @@ suspect-16. Found by an independent model-run test of expiry.
 
 **Rejected.** A tolerance of 1 s only shortens the interval, and still ends read versions before their promised 5 s. Leaving the key out gives one version two states.
 
-**Test.** `TestKnownIssueSecondReadReturnsExpiredKey`.
+**Fix for Go.** The attempt above moved its cutoff with each retry. `RunTransaction` knows when its first attempt began, so it retries only for keys that had expired 250 ms before that, the error of the expiry clock. A fresh read of those keys first waits for their deletion. With 2,000 expiries per second in a range, every transaction over it ended within two attempts.
+
+**Not done.** The libraries for Python, C# and C++ need the same check. The RESP reply to a read lacks the lag of the expiry clock, which that check needs.
+
+**Tests.** `TestTransactionReadsNoKeyThatExpiredBeforeItsStart`. `TestKnownIssueSecondReadReturnsExpiredKey` sends the reads of the other libraries.
+
+**Cost.** While expiry is over 250 ms behind, such a read costs a fresh read and a retry, and fails if there is no sequencer.

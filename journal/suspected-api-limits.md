@@ -3,7 +3,7 @@
 Found by a model's review of the code. Each was run against three stores and a node with `--api-memory 256MiB` that was the sequencer,
 all on three cores of a loaded machine.
 
-## Memory: refuted
+## Memory: refuted, except for the conflict window
 
 The node may take three times the budget, 768 MiB, plus about 100 KiB per connection.
 
@@ -15,7 +15,11 @@ The node may take three times the budget, 768 MiB, plus about 100 KiB per connec
 
 The runtime's memory limit of 704 MiB has no share for the sequencer. In the last case the live heap stayed at or below 626 MiB. The epoch
 changed in each run, and small commits took up to 10 s, but with 256 MiB more the epoch changed in all three runs too, and they took up to
-8.5 s. So the limit was kept. The conflict window is outside the heap, and the manual now names that memory.
+8.5 s. So the limit was kept.
+
+The conflict window and its tables take up to 1 GiB outside the heap and the budget, in `90a87b3` too, so a sequencer or standby can exceed three times the
+budget. That follows from the code; no run has filled both. The default budget leaves 128 MiB for them, and such a window covers 5 s of only 225,000 writes per
+second, where the target has 390,000. So the window was not reduced, and the README lists the issue.
 
 ## Tokens: as specified
 
