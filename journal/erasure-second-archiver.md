@@ -12,4 +12,4 @@
 
 **Tests.** `TestLogIsReleasedOnlyBehindArchivers` fails without the fix. `TestEachStoppedArchiveIsReportedDuringRetention` and `TestCopyOfArchiveGetsItsOwnID` cover its inputs.
 
-**Cost.** One object, and two optional fields. After a destination is abandoned or moved, erasures wait for up to 10 minutes.
+**Cost.** One object, and two optional fields. After a destination is abandoned, or moved by copying, erasures wait for up to 10 minutes.

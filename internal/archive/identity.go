@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
@@ -21,6 +24,8 @@ type identity struct {
 	ID string
 	// Locations has each normalized Config.Location that is known to lead to the archive with ID.
 	Locations []string
+	// DirectoryStamp is the result of readDirectoryStamp for the last location that ensureID has added.
+	DirectoryStamp string `json:",omitempty"`
 }
 
 // ensureID returns the ID of the archive. It writes a new one if there is none, or if location is not known to lead
@@ -34,10 +39,31 @@ func (r *repository) ensureID(ctx context.Context, location string) (string, err
 		return stored.ID, nil
 	}
 	isAlias := func(known string) bool { return isSameDirectory(known, location) }
+	stamp := readDirectoryStamp(location)
+	// A snapshot of the volume has the same stamp, but its original still exists.
+	if stamp != "" && stamp == stored.DirectoryStamp && !slices.ContainsFunc(stored.Locations, mayExist) {
+		stored.Locations = nil
+	}
 	if stored.ID == "" || (len(stored.Locations) > 0 && !slices.ContainsFunc(stored.Locations, isAlias)) {
 		stored = identity{ID: rand.Text()}
 	}
+	stored.DirectoryStamp = stamp
 	return stored.ID, r.putIdentity(ctx, stored, location)
+}
+
+// readDirectoryStamp returns the host name and the creation time of location, which a rename keeps and a copy does not.
+// It returns "" if either is unknown.
+func readDirectoryStamp(location string) string {
+	host, err := os.Hostname()
+	if birthTime := platform.ReadBirthTime(location); err == nil && birthTime != 0 {
+		return fmt.Sprint(host, "/", birthTime)
+	}
+	return ""
+}
+
+func mayExist(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 func (r *repository) putIdentity(ctx context.Context, stored identity, location string) error {

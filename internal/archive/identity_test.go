@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
+	"github.com/seqkv/seqkv/internal/platform"
 )
 
 func requireArchiveID(t *testing.T, objects objectstore.Store, location string) string {
@@ -35,6 +36,36 @@ func TestSecondPathKeepsArchiveID(t *testing.T) {
 	objects, err := objectstore.Open(directory, objectstore.BucketOptions{})
 	require.NoError(t, err)
 	require.Equal(t, requireArchiveID(t, objects, directory), requireArchiveID(t, objects, link))
+}
+
+func TestRenamedDirectoryKeepsArchiveID(t *testing.T) {
+	t.Parallel()
+	parent := t.TempDir()
+	if platform.ReadBirthTime(parent) == 0 {
+		t.Skip("the file system reports no creation time")
+	}
+	first, second, third := filepath.Join(parent, "first"), filepath.Join(parent, "second"), filepath.Join(parent, "third")
+	loadID := func(directory string) string {
+		objects, err := objectstore.Open(directory, objectstore.BucketOptions{})
+		require.NoError(t, err)
+		return requireArchiveID(t, objects, directory)
+	}
+	require.NoError(t, os.Mkdir(first, 0o700))
+	originalID := loadID(first)
+	require.NoError(t, os.Rename(first, second))
+	require.Equal(t, originalID, loadID(second))
+
+	// Creation times have the resolution of a timer tick.
+	waitUntil(t, "a copy has a later creation time", func() bool {
+		require.NoError(t, os.RemoveAll(first))
+		require.NoError(t, os.CopyFS(first, os.DirFS(second)))
+		return platform.ReadBirthTime(first) != platform.ReadBirthTime(second)
+	})
+	require.NoError(t, os.Rename(second, third))
+	require.NotEqual(t, originalID, loadID(first), "a copy whose original is not at its recorded location")
+
+	require.NoError(t, os.Mkdir(second, 0o700))
+	require.NotEqual(t, originalID, loadID(third), "it may be a snapshot of the recorded location")
 }
 
 func TestArchiversOnDifferentMachinesShareArchiveID(t *testing.T) {

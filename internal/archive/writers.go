@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"math"
 	"os"
 	"path"
@@ -31,9 +32,11 @@ const (
 	writerDirectory = "writer"
 	// A record covers the requests that are signed within writerLease. It is renewed after half of that.
 	writerLease = time.Minute
+	// MaxWriterWait is how long the requests of a process can take effect after it has last renewed its record.
+	MaxWriterWait = writerLease + objectstore.RequestLifetime
 	// writerRecordRetention is how long an erasure keeps a record after its deadline.
 	writerRecordRetention = time.Hour
-	// writerReleaseTimeout limits how long the release of a record delays the exit of its writer.
+	// writerReleaseTimeout limits how long the release of a record delays the exit of a writer that is canceled.
 	writerReleaseTimeout = 5 * time.Second
 )
 
@@ -60,8 +63,9 @@ type writerRegistration struct {
 	name   string
 	record writerRecord
 	// signingDeadline has no monotonic reading, because requests are dated by the wall clock.
-	signingDeadline    time.Time
-	unansweredDeadline int64
+	signingDeadline time.Time
+	// unansweredDeadlines has cluster times by the absentName of RecordUnansweredWrite.
+	unansweredDeadlines map[string]int64
 }
 
 func (w *writerRegistration) RegisterWrite(ctx context.Context) (time.Time, error) {
@@ -76,7 +80,7 @@ func (w *writerRegistration) RegisterWrite(ctx context.Context) (time.Time, erro
 		w.name = path.Join(writerDirectory, rand.Text())
 	}
 	record.Host, _ = os.Hostname()
-	record.ProcessID, record.Deadline = os.Getpid(), now+(writerLease+objectstore.RequestLifetime).Microseconds()
+	record.ProcessID, record.Deadline = os.Getpid(), now+MaxWriterWait.Microseconds()
 	if err := w.putRecord(ctx, record); err != nil {
 		return time.Time{}, err
 	}
@@ -84,18 +88,42 @@ func (w *writerRegistration) RegisterWrite(ctx context.Context) (time.Time, erro
 	return signingDeadline, nil
 }
 
-func (w *writerRegistration) RecordUnansweredWrite() {
+func (w *writerRegistration) RecordUnansweredWrite(absentName string) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.unansweredDeadline = w.now() + objectstore.RequestLifetime.Microseconds()
+	if w.unansweredDeadlines == nil {
+		w.unansweredDeadlines = map[string]int64{}
+	}
+	now := w.now()
+	maps.DeleteFunc(w.unansweredDeadlines, func(_ string, deadline int64) bool { return deadline < now })
+	w.unansweredDeadlines[absentName] = now + objectstore.RequestLifetime.Microseconds()
+}
+
+func (w *writerRegistration) WithdrawUnansweredWrites(absentName string, enforcesConditions func() bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if _, isRecorded := w.unansweredDeadlines[absentName]; isRecorded && enforcesConditions() {
+		delete(w.unansweredDeadlines, absentName)
+	}
+}
+
+func (w *writerRegistration) getUnansweredDeadline() (latest int64) {
+	for _, deadline := range w.unansweredDeadlines {
+		latest = max(latest, deadline)
+	}
+	return latest
+}
+
+func (r *repository) encodeWriterRecord(name string, record writerRecord) ([]byte, error) {
+	encoded, err := json.Marshal(record)
+	return r.encodeObject(name, txn.AppendBytes(nil, encoded)), err
 }
 
 func (w *writerRegistration) putRecord(ctx context.Context, record writerRecord) error {
-	encoded, err := json.Marshal(record)
+	data, err := w.repository.encodeWriterRecord(w.name, record)
 	if err != nil {
 		return err
 	}
-	data := w.repository.encodeObject(w.name, txn.AppendBytes(nil, encoded))
 	if err = w.repository.objects.Overwrite(ctx, w.name, data); err == nil {
 		w.record = record
 	}
@@ -106,15 +134,16 @@ func (w *writerRegistration) putRecord(ctx context.Context, record writerRecord)
 func (w *writerRegistration) acknowledgeFence(ctx context.Context, version uint64) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.name == "" || version <= w.record.FenceVersion {
+	// The write that set FencedDeadline may have been withdrawn since.
+	if w.name == "" || (version <= w.record.FenceVersion && w.record.FencedDeadline <= w.getUnansweredDeadline()) {
 		return nil
 	}
-	return w.putFence(ctx, version)
+	return w.putFence(ctx, max(version, w.record.FenceVersion))
 }
 
 func (w *writerRegistration) putFence(ctx context.Context, version uint64) error {
 	record := w.record
-	record.FenceVersion, record.FencedDeadline = version, w.unansweredDeadline
+	record.FenceVersion, record.FencedDeadline = version, w.getUnansweredDeadline()
 	return w.putRecord(ctx, record)
 }
 
@@ -125,10 +154,11 @@ func (w *writerRegistration) release(parent context.Context) {
 	if w.name == "" {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(parent), writerReleaseTimeout)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
 	defer cancel()
+	defer context.AfterFunc(parent, func() { wakeup.Sleep(ctx, writerReleaseTimeout); cancel() })()
 	// The bucket may deny deletions.
-	if w.now() < w.unansweredDeadline || w.repository.objects.Delete(ctx, w.name) != nil {
+	if w.now() < w.getUnansweredDeadline() || w.repository.objects.Delete(ctx, w.name) != nil {
 		if err := w.putFence(ctx, math.MaxUint64); err != nil {
 			slog.Warn("cannot release the record of this writer; erasures will wait until it expires", "error", err)
 		}
@@ -156,6 +186,25 @@ func (e *Eraser) WaitForWriters(ctx context.Context, version uint64, timeout tim
 	}
 }
 
+// loadWriterRecord replaces a damaged record, which would never expire, by one with the latest deadline that it can have had.
+func (e *Eraser) loadWriterRecord(ctx context.Context, name string) (record writerRecord, err error) {
+	recorder := &readRecorder{Store: e.repository.objects}
+	source := repository{objects: recorder, clusterID: e.repository.clusterID}
+	readErr := source.getJSON(ctx, name, &record)
+	if !errors.Is(readErr, ErrDamaged) || errors.Is(readErr, fs.ErrNotExist) {
+		return record, readErr
+	}
+	record = writerRecord{Host: "unknown, because the record was damaged", Deadline: e.Now() + MaxWriterWait.Microseconds()}
+	data, err := source.encodeWriterRecord(name, record)
+	if err == nil {
+		err = recordWrite(name, data, recorder.Replace(ctx, name, recorder.lastData, data))
+	}
+	if err != nil {
+		return record, errors.Join(readErr, err)
+	}
+	return record, nil
+}
+
 // findPendingWriters describes each process that can add rows from before version, and deletes old records.
 func (e *Eraser) findPendingWriters(ctx context.Context, version uint64) (pending, err error) {
 	objects, now := e.repository.objects, e.Now()
@@ -167,8 +216,7 @@ func (e *Eraser) findPendingWriters(ctx context.Context, version uint64) (pendin
 		if !writerNamePattern.MatchString(name) {
 			continue
 		}
-		var record writerRecord
-		err := e.repository.getJSON(ctx, name, &record)
+		record, err := e.loadWriterRecord(ctx, name)
 		if errors.Is(err, fs.ErrNotExist) && objectstore.HasDeleteMarker(ctx, objects, name) {
 			continue
 		} else if errors.Is(err, ErrDamaged) {

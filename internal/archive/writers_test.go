@@ -10,12 +10,14 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/archive/objectstore/s3test"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 func fenceArchive(t *testing.T, objects objectstore.Store, version uint64) *Eraser {
@@ -102,6 +104,94 @@ func TestErasureWaitsForBucketWriterThatNoStoreKnows(t *testing.T) {
 	require.ErrorContains(t, eraser.WaitForWriters(ctx, 3, 0, io.Discard), "has not confirmed")
 	a.writer.release(ctx)
 	require.NoError(t, eraser.WaitForWriters(ctx, 3, 0, io.Discard))
+}
+
+// startBucketWriter returns an archiver that does not run, and has a record in a mock bucket.
+func startBucketWriter(t *testing.T) (*s3test.Server, *Archiver) {
+	server, objects := openMockBucket(t)
+	a := NewArchiver(disconnectedCluster{}, objects, testConfig)
+	a.clusterID = "00000000-0000-0000-0000-000000000001"
+	require.NoError(t, a.claimDestination(t.Context()))
+	require.NoError(t, a.putRows(t.Context(), "log/1", nil, 1))
+	return server, a
+}
+
+func TestLaterRepetitionEndsWaitForUnansweredPut(t *testing.T) {
+	t.Parallel()
+	for _, ignoresConditions := range []bool{false, true} {
+		server, a := startBucketWriter(t)
+		server.IgnoresConditions.Store(ignoresConditions)
+		names := []string{"log/2", "log/3"}
+		for _, name := range names {
+			ctx, cancel := context.WithCancel(t.Context())
+			server.SetFaults(func(method, key string) s3test.Fault {
+				if method != http.MethodPut || !strings.HasSuffix(key, name) {
+					return s3test.None
+				}
+				cancel()
+				return s3test.Unavailable
+			})
+			require.Error(t, a.putRows(ctx, name, nil, 2))
+			cancel()
+		}
+		server.SetFaults(func(string, string) s3test.Fault { return s3test.None })
+		eraser := fenceArchive(t, a.objects, 2)
+		checkWriters := func() error {
+			require.NoError(t, a.writer.acknowledgeFence(t.Context(), 2))
+			return eraser.WaitForWriters(t.Context(), 2, 0, io.Discard)
+		}
+		for _, name := range names {
+			require.ErrorContains(t, checkWriters(), "got no answer")
+			require.NoError(t, a.putRows(t.Context(), name, nil, 2))
+		}
+		if ignoresConditions {
+			require.ErrorContains(t, checkWriters(), "got no answer")
+		} else {
+			require.NoError(t, checkWriters())
+		}
+	}
+}
+
+func TestDamagedWriterRecordExpires(t *testing.T) {
+	t.Parallel()
+	_, a := startBucketWriter(t)
+	require.NoError(t, a.objects.Put(t.Context(), a.writer.name, []byte("damaged")))
+	now := time.Now().UnixMicro()
+	checkWritersAfter := func(elapsed time.Duration) error {
+		eraser := fenceArchive(t, a.objects, 2)
+		eraser.Now = func() int64 { return now + elapsed.Microseconds() }
+		return eraser.WaitForWriters(t.Context(), 2, 0, io.Discard)
+	}
+	require.ErrorContains(t, checkWritersAfter(0), a.writer.name)
+	require.ErrorContains(t, checkWritersAfter(MaxWriterWait-time.Second), a.writer.name)
+	require.NoError(t, checkWritersAfter(MaxWriterWait))
+}
+
+// slowDeleteStore delays each Delete beyond writerReleaseTimeout. Delete does not fail, because the release would
+// then use the shared compressor, whose channels a synctest bubble must not create.
+type slowDeleteStore struct{ objectstore.Store }
+
+func (slowDeleteStore) Delete(ctx context.Context, _ string) error {
+	wakeup.Sleep(ctx, 2*writerReleaseTimeout)
+	return nil
+}
+
+func TestReleaseOfWriterTimesOutOnlyAfterCancellation(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		measureRelease := func(ctx context.Context) time.Duration {
+			writer := writerRegistration{
+				repository: &repository{objects: slowDeleteStore{}}, now: disconnectedCluster{}.Now, name: "writer/A",
+			}
+			start := time.Now()
+			writer.release(ctx)
+			return time.Since(start)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		require.Equal(t, 2*writerReleaseTimeout, measureRelease(ctx))
+		cancel()
+		require.Equal(t, writerReleaseTimeout, measureRelease(ctx))
+	})
 }
 
 // badSectorStore fails each read of the head and the fence with EIO.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/archive"
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -24,8 +25,8 @@ import (
 const (
 	// DefaultWatchDelay is twice the longest stall of a failover.
 	DefaultWatchDelay = 10 * time.Second
-	// DefaultTimeout outlasts the wait for an archiver that has stopped.
-	DefaultTimeout = store.DefaultFeedRetention + 5*time.Minute
+	// DefaultTimeout outlasts the wait for an archiver that has stopped or was killed.
+	DefaultTimeout = max(store.DefaultFeedRetention, archive.MaxWriterWait) + 4*time.Minute
 )
 
 // Archive is an archive and its location, for messages.

@@ -122,7 +122,21 @@ func (c *countingTracker) RegisterWrite(context.Context) (time.Time, error) {
 	return c.signingDeadline, nil
 }
 
-func (c *countingTracker) RecordUnansweredWrite() { c.unansweredCount++ }
+func (c *countingTracker) RecordUnansweredWrite(string) { c.unansweredCount++ }
+
+func (*countingTracker) WithdrawUnansweredWrites(string, func() bool) {}
+
+func TestProbeOfConditionsRepeatsFailedRequests(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int64
+	objects := openProxiedBucket(t, s3test.StartServer(t), func(*http.Request, func()) int {
+		if requestCount.Add(1) <= clientAttempts {
+			return http.StatusServiceUnavailable
+		}
+		return 0
+	})
+	require.True(t, objects.(*bucket).enforcesConditions(t.Context()))
+}
 
 func TestUnansweredPutIsReportedOnlyIfItCanTakeEffect(t *testing.T) {
 	t.Parallel()

@@ -26,8 +26,12 @@ var errSignedTooLate = errors.New("the request was signed after the deadline of 
 type WriteTracker interface {
 	// RegisterWrite precedes each attempt, which is sent only if it is signed by signingDeadline.
 	RegisterWrite(ctx context.Context) (signingDeadline time.Time, err error)
-	// RecordUnansweredWrite reports that an attempt can take effect for another RequestLifetime.
-	RecordUnansweredWrite()
+	// RecordUnansweredWrite reports that an attempt can take effect for another RequestLifetime. absentName is empty,
+	// or the object whose absence is the condition of the attempt.
+	RecordUnansweredWrite(absentName string)
+	// WithdrawUnansweredWrites forgets the attempts that were recorded for absentName, which now exists, if
+	// enforcesConditions returns true. It calls that only if there are any.
+	WithdrawUnansweredWrites(absentName string, enforcesConditions func() bool)
 }
 
 type (
@@ -87,12 +91,16 @@ func (b *bucket) putTracked(
 		_, err := b.sendObject(attemptContext, name, data, options, reportProgress)
 		return err
 	})
-	if state.isUnanswered {
-		isConditionFalse := options.Header().Get("If-Match")+options.Header().Get("If-None-Match") != "" &&
-			checkErr == nil && (err == nil || isPreconditionFailed(err))
-		if !isConditionFalse || !b.enforcesConditions(ctx) {
-			tracker.RecordUnansweredWrite()
-		}
+	var absentName string
+	if options.Header().Get("If-None-Match") != "" {
+		absentName = name
+	}
+	isConditionFalse := (absentName != "" || options.Header().Get("If-Match") != "") &&
+		checkErr == nil && (err == nil || isPreconditionFailed(err))
+	if state.isUnanswered && (!isConditionFalse || !b.enforcesConditions(ctx)) {
+		tracker.RecordUnansweredWrite(absentName)
+	} else if isTracked && isConditionFalse && absentName != "" {
+		tracker.WithdrawUnansweredWrites(absentName, func() bool { return b.enforcesConditions(ctx) })
 	}
 	return checkErr, err
 }
@@ -109,23 +117,19 @@ func (b *bucket) enforcesConditions(ctx context.Context) bool {
 	var ifAbsent, ifOtherTag minio.PutObjectOptions
 	ifAbsent.SetMatchETagExcept("*")
 	ifOtherTag.SetMatchETag("0")
-	isEnforced := true
-	err := b.runAttempt(ctx, b.timing.stallTimeout, func(ctx context.Context, reportProgress progressFunc) error {
-		// The first request creates the object, unless it exists.
-		for index, options := range []minio.PutObjectOptions{ifAbsent, ifAbsent, ifOtherTag} {
-			_, err := b.sendObject(ctx, probeName, nil, options, reportProgress)
-			if reportProgress(); err != nil && !isConditionRefused(err) {
-				return err
-			} else if index > 0 && !isPreconditionFailed(err) {
-				isEnforced = false
-				return nil
-			}
+	// The first request creates the object, unless it exists.
+	for index, options := range []minio.PutObjectOptions{ifAbsent, ifAbsent, ifOtherTag} {
+		if _, err := b.putVersion(ctx, probeName, nil, options); err != nil && !isConditionRefused(err) {
+			return false
+		} else if index > 0 && !isPreconditionFailed(err) {
+			b.conditionProbeResult.Store(new(false))
+			return false
 		}
-		// A server that refuses every condition has not created it.
-		return b.CheckExists(ctx, probeName)
-	})
-	if isEnforced = isEnforced && err == nil; err == nil || errors.Is(err, fs.ErrNotExist) {
-		b.conditionProbeResult.Store(&isEnforced)
 	}
-	return isEnforced
+	// A server that refuses every condition has not created it.
+	err := b.CheckExists(ctx, probeName)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		b.conditionProbeResult.Store(new(err == nil))
+	}
+	return err == nil
 }
