@@ -44,10 +44,11 @@ func getReportedPosition(reply *logpb.Message) position {
 	return position{term: reply.LastTerm, index: reply.LastIndex}
 }
 
-// findBestLog returns the most up-to-date log among the probe replies.
+// findBestLog returns the most up-to-date log among the probe replies, and among equal ones avoids abandonedSource.
 func (r *replica) findBestLog() (source string, best position) {
 	for _, address := range r.getGroupReplies() {
-		if reported := getReportedPosition(r.recovery.replies[address]); reported.compare(best) > 0 {
+		reported := getReportedPosition(r.recovery.replies[address])
+		if reported.compare(best) > 0 || (reported == best && source != "" && source == r.recovery.abandonedSource) {
 			source, best = address, reported
 		}
 	}
@@ -125,6 +126,7 @@ func (r *replica) finishRecovery() {
 // abandonSource asks the peers again if it is copying from address.
 func (r *replica) abandonSource(address string) {
 	if state := r.recovery; state.stage == stageCopy && state.source == address {
+		state.abandonedSource = address
 		r.startStage(stageDiscover, 0)
 	}
 }

@@ -108,6 +108,7 @@ func (l *Log) runTicker() {
 	for await(l, ticker.C) {
 		l.update(func(r *replica) {
 			r.isDiskFull = l.isSpaceLow.Load() || l.isWriteRefused.Load()
+			r.hasHungRead = l.hungReadCount.Load() > 0
 			r.isDemotionEnabled = l.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion4
 			r.isPairCommitEnabled = l.config.HasPairCommit && r.isDemotionEnabled
 			r.tick()

@@ -34,6 +34,8 @@ const (
 	transferTimeoutTicks = 30
 	// transferRetryTicks is the least interval between the transfers that a faulty disk triggers.
 	transferRetryTicks = 100
+	// hungReadRetryTicks replaces it for a hung read, because the successor's reads may hang too.
+	hungReadRetryTicks = 3000
 )
 
 // leadership holds the election timers. They replace those of the Raft library.
@@ -61,6 +63,10 @@ type leadership struct {
 
 	isTransferring bool
 	transferTick   int64
+	// hasHungRead says that a link waits for the disk, so that its peer gets no entries. hungReadTransferTick is the
+	// earliest time of the next transfer for that reason.
+	hasHungRead          bool
+	hungReadTransferTick int64
 	// leaderVersion changes whenever StateMachine.ObserveLeader is due.
 	leaderVersion uint64
 
@@ -261,6 +267,11 @@ func (r *replica) tickLeader() {
 	if hasFaultyDisk && r.now-r.transferTick >= transferRetryTicks && hasQuorum(membership, r.canSucceed) {
 		r.logger.Warn("transferring leadership: the disk is full or stalled", "is_disk_full", r.isDiskFull)
 		_ = r.transferLeadership("")
+	}
+	// The member that gets no entries cannot succeed, so one other voter has to suffice.
+	if r.hasHungRead && r.now >= r.hungReadTransferTick && r.transferLeadership("") == nil {
+		r.logger.Warn("transferring leadership: a read of the log hangs")
+		r.hungReadTransferTick = r.now + hungReadRetryTicks
 	}
 	r.resignIfStalled()
 }

@@ -219,8 +219,12 @@ func (l *Log) loadMessageEntries(message *logpb.Message) bool {
 	for offset, entry := range message.Entries {
 		if isPlaceholder(entry.Data) {
 			var err error
-			if entry.Data, err = l.loadEntry(
-				position{term: entry.Term, index: message.Index + 1 + uint64(offset)}); err != nil {
+			timer := time.AfterFunc(timing.CallTimeout, func() { l.hungReadCount.Add(1) })
+			entry.Data, err = l.loadEntry(position{term: entry.Term, index: message.Index + 1 + uint64(offset)})
+			if !timer.Stop() {
+				l.hungReadCount.Add(-1)
+			}
+			if err != nil {
 				return false
 			}
 		}

@@ -33,6 +33,8 @@ type Log struct {
 	writable, applicable       chan struct{}
 	leader                     atomic.Pointer[Leader]
 	isSpaceLow, isWriteRefused atomic.Bool
+	// hungReadCount is the number of links that have waited timing.CallTimeout for one read from the disk.
+	hungReadCount atomic.Int32
 
 	// mutex is never held during disk I/O, a send or a callback.
 	mutex                                   sync.Mutex

@@ -86,6 +86,8 @@ type recovery struct {
 	// required is the position that the first complete set of answers has called for, or zero. Any log that
 	// has reached it can replace a lost source, whoever else answers by then.
 	required position
+	// abandonedSource is the last source that has failed. It may still answer probes while its disk hangs.
+	abandonedSource string
 
 	bootstrap bootstrapRequest
 	copyState

@@ -1,0 +1,15 @@
+# A restarted store never caught up while the leader's log reads hung
+
+**Found by** an independent model-run test of disk faults. `90a87b3` has it too.
+
+**Symptom.** A follower restarted 160 MB behind, while reads of the leader's segments hung and its writes worked. The follower copied the log from the third store, and then stayed at `catching up`.
+
+**Causes.** A link loads evicted entries in the goroutine that sends, so the follower's first fetch blocked every later append to it. And among equal logs, a recovery chose the same source again after its timeout.
+
+**Fix.** A leader hands over once such a read has lasted 4.9 s. It does so at most every 30 s, because the other disks may hang too. A recovery prefers another source with an equal log to the one that has failed. In the original case the follower is then ready after 5 s.
+
+**Rejected, by reasoning.** Reporting the disk as stalled. Such a replica does not campaign, so hung reads on all disks would leave no leader.
+
+**Test.** `TestRestartedStoreCatchesUpWhileLogReadsOfLeaderHang`.
+
+**Cost.** One timer for each entry that a link reads from the disk. The faulty store still reports itself as ready, and can be elected again.
