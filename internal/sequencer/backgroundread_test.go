@@ -112,3 +112,67 @@ func TestConcurrentEntriesWithLargeValuesDoNotDelayOthers(t *testing.T) {
 		holder.requireNextStatus(150*time.Millisecond, txn.StatusCommitted)
 	})
 }
+
+// runLargeValueClients runs clientCount clients that repeat conditions on large values, and one that repeats a put.
+// It returns the number of large commits and the longest latency of a put, both after a warm-up.
+func runLargeValueClients(c *cluster, holder *node, clientCount int) (commitCount int, maxLatency time.Duration) {
+	const warmUpDuration, totalDuration = 5 * time.Second, 13 * time.Second
+	start, transactions := time.Now(), map[txn.ID]txn.Transaction{}
+	var putTime time.Time
+	send := func(t txn.Transaction) {
+		transactions[t.ID] = t
+		c.change(func() { c.store.Enqueue(0, txn.EncodeEntry(&t, 1), c.Now()) })
+	}
+	sendPut := func() {
+		putTime = time.Now()
+		send(txn.Transaction{ID: txn.NewID(c.Now()), Mutations: []txn.Mutation{{Kind: txn.MutationPut, Key: []byte("a")}}})
+	}
+	for index := range clientCount {
+		send(txn.Transaction{ID: txn.NewID(c.Now()), Conditions: makeConditions(fmt.Sprint(index, "/"))})
+		time.Sleep(5 * time.Millisecond)
+	}
+	for sendPut(); time.Since(start) < totalDuration; time.Sleep(10 * time.Millisecond) {
+		var verdicts []txn.Record
+		c.change(func() { verdicts, holder.verdicts = holder.verdicts, nil })
+		isMeasured := time.Since(start) > warmUpDuration
+		if isMeasured {
+			maxLatency = max(maxLatency, time.Since(putTime))
+		}
+		for _, verdict := range verdicts {
+			t, status := transactions[verdict.ID()], verdict.Status()
+			if len(t.Conditions) == 0 {
+				sendPut()
+				continue
+			}
+			if status == txn.StatusCommitted && isMeasured {
+				commitCount++
+			}
+			if status != txn.StatusDeferred {
+				t.ID = txn.NewID(c.Now())
+			}
+			send(t)
+			time.Sleep(3 * time.Millisecond)
+		}
+	}
+	return commitCount, maxLatency
+}
+
+func TestOverloadOfConditionsOnLargeValuesKeepsLeaseAndProgress(t *testing.T) {
+	// The entries of 24 clients exceed the memory of the background reads.
+	for _, clientCount := range []int{16, 24} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startDeferringCluster(t)
+			holder := c.startNode(1)
+			c.startNode(1)
+			c.change(func() {
+				c.cpuTimePerKey, c.summarizedBytesPerKey = 150*time.Microsecond, txn.MaxValueBytes
+				c.store.AllowsAbortAfterDeferral = true
+			})
+			commitCount, maxLatency := runLargeValueClients(c, holder, clientCount)
+			t.Logf("%d clients: %d large commits, puts took at most %s", clientCount, commitCount, maxLatency)
+			require.EqualValues(t, 1, c.getState().Epoch)
+			require.GreaterOrEqual(t, commitCount, 3)
+			require.Less(t, maxLatency, leaseDuration/2)
+		})
+	}
+}

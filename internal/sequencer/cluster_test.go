@@ -48,6 +48,9 @@ type cluster struct {
 	clockOffset atomic.Int64
 	// summarizedBytesPerKey is the size that a read reports for each value.
 	summarizedBytesPerKey uint64
+	// cpuTimePerKey is the cost of a read on one CPU, which activeReadCount reads share.
+	cpuTimePerKey   time.Duration
+	activeReadCount atomic.Int64
 }
 
 // node is a Member with its connections. The mutex of the cluster guards its fields.
@@ -290,12 +293,23 @@ func (c *connection) Commit(batch *pb.Batch, done func(error)) {
 	}()
 }
 
+func (c *cluster) consumeCPUTime(ctx context.Context, cpuTime time.Duration) {
+	const timeSlice = 5 * time.Millisecond
+	c.activeReadCount.Add(1)
+	defer c.activeReadCount.Add(-1)
+	for cpuTime > 0 && ctx.Err() == nil {
+		wakeup.Sleep(ctx, timeSlice)
+		cpuTime -= timeSlice / time.Duration(c.activeReadCount.Load())
+	}
+}
+
 func (c *connection) Read(ctx context.Context, requests []*pb.ReadRequest) (results []*pb.ReadResult) {
 	for _, request := range requests {
-		var latency time.Duration
+		var latency, cpuTime time.Duration
 		var isUnreadable bool
 		c.change(func() {
 			latency = c.readLatencyPerKey * time.Duration(len(request.Keys))
+			cpuTime = c.cpuTimePerKey * time.Duration(len(request.Keys))
 			c.readKeyCount += len(request.Keys)
 			isUnreadable = slices.ContainsFunc(request.OutcomeIds, func(id []byte) bool {
 				return txn.ID(id) == c.unreadableID
@@ -305,6 +319,7 @@ func (c *connection) Read(ctx context.Context, requests []*pb.ReadRequest) (resu
 			}
 		})
 		wakeup.Sleep(ctx, latency)
+		c.consumeCPUTime(ctx, cpuTime)
 		if isUnreadable {
 			c.change(func() { results = append(results, c.store.FailRead(request, txn.ErrUnavailable)) })
 		} else if err := c.waitFor(ctx, func() bool { return c.isRunning() && !c.areReadsHeld }, func() {

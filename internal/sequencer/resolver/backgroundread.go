@@ -17,11 +17,13 @@ import (
 // prefetched ones, with the later writes of the window laid over them. See journal/conditions-on-large-values.md.
 
 const (
-	// maxBackgroundBytes is the size of the background reads from which an entry stays in its batch.
+	// maxBackgroundBytes is the size of the background reads from which an entry stays in its batch or is not read.
 	maxBackgroundBytes = 32 << 20
 	// maxBackgroundRounds is the same limit for a batch without large values, in rounds of maxRoundKeys. Background
 	// reads are sequential and apply no backpressure, so a longer queue would end in aborts.
 	maxBackgroundRounds = 10
+	// minOverloadRounds is the length of the background reads, in the same unit, from which the newest is served next.
+	minOverloadRounds = 4 * maxBackgroundRounds
 	// minLargeValueBytes is the Batch.summarizedBytes from which the size of values makes its reads slow.
 	minLargeValueBytes = 16 << 20
 	// operandBytes is the memory of an operand of a backgroundRead, apart from its key.
@@ -48,7 +50,8 @@ type backgroundReads struct {
 	all []*backgroundRead
 	// pending is the one whose requests are outstanding. It may have left all.
 	pending *backgroundRead
-	// largeValuesExpiry is the monotonic time until which batches expect large values, because a read has had some.
+	// largeValuesExpiry is the monotonic time until which batches expect large values, because a read has had some
+	// or has timed out.
 	largeValuesExpiry time.Duration
 }
 
@@ -61,6 +64,16 @@ func (q *backgroundReads) attachRead(it *item, clusterTime int64) {
 			return
 		}
 	}
+}
+
+// addRead queues read last, or in an overload directly after the read in progress. In order of arrival, each read
+// would then start shortly before its entry is overdue, and none would finish.
+func (q *backgroundReads) addRead(read *backgroundRead) {
+	index := len(q.all)
+	if q.countRounds() >= minOverloadRounds {
+		index = 1 + slices.IndexFunc(q.all, (*backgroundRead).needsRounds)
+	}
+	q.all = slices.Insert(q.all, index, read)
 }
 
 func (q *backgroundReads) isFull() bool {
@@ -94,6 +107,10 @@ func (q *backgroundReads) getDeadline() time.Duration {
 	return deadline
 }
 
+func (read *backgroundRead) needsRounds() bool {
+	return !read.isFinished && len(read.batch.operands) > 0
+}
+
 // appendResendRequest finishes read, and appends its request to resend unless that has been issued.
 func (read *backgroundRead) appendResendRequest(verdicts []store.Verdict) []store.Verdict {
 	if read.isReleased {
@@ -105,7 +122,7 @@ func (read *backgroundRead) appendResendRequest(verdicts []store.Verdict) []stor
 
 // loadWithoutRead sets the value of o if the window, the cache or a background read determines it.
 func (r *Resolver) loadWithoutRead(o *operand) bool {
-	if read := o.owner.earlierRead; read != nil {
+	if read := o.owner.earlierRead; read != nil && len(read.batch.operands) > 0 {
 		earlier := &read.batch.operands[read.operandByHash[o.hash]]
 		if r.hasValue(earlier) && bytes.Equal(earlier.key, o.key) {
 			o.value, o.asOf = earlier.value, earlier.asOf
@@ -138,14 +155,29 @@ func (r *Resolver) DeferLargeEntries(b *Batch) {
 		case it.isAborted || it.size < largeEntryBytes || r.hasValue(&b.operands[o.source]):
 		case isOverdue(r.rememberFirstEnqueue(it), r.clusterTime):
 			it.isAborted = true
-		case r.backgroundReads.isFull(), b.summarizedBytes < minLargeValueBytes && r.isDeferralSlow(it):
+		case b.hasLargeValues() && r.backgroundReads.isFull():
+			// An entry that needs several rounds would delay its batch until the timeout aborts it. It waits until it is
+			// overdue instead, because its client would repeat it immediately after an abort.
+			if len(it.transaction.Conditions) > maxRoundKeys {
+				r.backgroundReads.all = append(r.backgroundReads.all, r.newEmptyRead(it))
+				it.isAborted, it.isReadInBackground = true, true
+			}
+		case r.backgroundReads.isFull(), !b.hasLargeValues() && r.isDeferralSlow(it):
 			b.keepsLargeEntries = true
 			return
 		default:
-			r.backgroundReads.all = append(r.backgroundReads.all, r.newBackgroundRead(b, it))
+			r.backgroundReads.addRead(r.newBackgroundRead(b, it))
 			it.isAborted, it.isReadInBackground = true, true
 		}
 	}
+}
+
+// hasLargeValues reports whether the size of values makes the reads of b slow.
+func (b *Batch) hasLargeValues() bool {
+	if b.isSampleRound {
+		return b.summarizedBytes >= minLargeValueBytes/maxRoundKeys*maxRequestKeys
+	}
+	return b.summarizedBytes >= minLargeValueBytes
 }
 
 // isDeferralSlow reports whether it would wait long for its background read, or its resend in the queue.
@@ -154,11 +186,18 @@ func (r *Resolver) isDeferralSlow(it *item) bool {
 		r.clusterTime-it.enqueueTime > timing.AttemptTimeout.Microseconds()
 }
 
-func (r *Resolver) newBackgroundRead(b *Batch, it *item) *backgroundRead {
-	read := &backgroundRead{
+// newEmptyRead returns a read without operands, which finishes only when it is overdue.
+func (r *Resolver) newEmptyRead(it *item) *backgroundRead {
+	return &backgroundRead{
 		id: it.transaction.ID, origin: it.entry.Origin(), firstEnqueueTime: r.rememberFirstEnqueue(it),
-		operandByHash: map[uint64]int{}, size: largeEntryBytes,
+		size: largeEntryBytes,
 	}
+}
+
+func (r *Resolver) newBackgroundRead(b *Batch, it *item) *backgroundRead {
+	read := r.newEmptyRead(it)
+	// No batch waits for the first round, so it needs no sample.
+	read.operandByHash, read.batch.hasPlannedRound = map[uint64]int{}, true
 	owner := &item{size: it.size}
 	for index := range b.operands {
 		if b.operands[index].owner != it {
@@ -178,7 +217,7 @@ func (r *Resolver) newBackgroundRead(b *Batch, it *item) *backgroundRead {
 // SupplyBackgroundRead before the next call.
 func (r *Resolver) PlanBackgroundRead() []*pb.ReadRequest {
 	for _, read := range r.backgroundReads.all {
-		if read.isFinished {
+		if !read.needsRounds() {
 			continue
 		}
 		if requests := r.PlanPrefetch(&read.batch); requests != nil {

@@ -50,6 +50,10 @@ type Batch struct {
 	summarizedBytes uint64
 	// keepsLargeEntries says that no further entry goes to a background read, so maxRoundKeys does not apply.
 	keepsLargeEntries bool
+	// isSampleRound says that the last round read maxRequestKeys instead of maxRoundKeys keys of large entries.
+	isSampleRound bool
+	// hasPlannedRound says that PlanPrefetch has been called.
+	hasPlannedRound bool
 	// fetchedOperands has the index in operands of each key of requests.
 	fetchedOperands []int
 	records         []byte

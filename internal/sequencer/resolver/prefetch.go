@@ -83,13 +83,14 @@ func (r *Resolver) PlanPrefetch(b *Batch) []*pb.ReadRequest {
 	if r.needsExpiryChecks(b) {
 		b.addExpiryChecks()
 	}
-	b.requests, b.fetchedOperands = nil, b.fetchedOperands[:0]
+	b.requests, b.fetchedOperands, b.isSampleRound = nil, b.fetchedOperands[:0], false
 	clear(r.operandByHash)
 	b.planOutcomeRead()
 	r.planValueReads(b, false)
 	b.planFullValueRead()
 	b.planRangeChecks()
 	r.planValueReads(b, true)
+	b.hasPlannedRound = true
 	for _, request := range b.requests {
 		request.MinSequence = new(r.sequence - uint64(len(r.unacknowledged)))
 	}
@@ -113,7 +114,14 @@ func (r *Resolver) AbandonPrefetch(b *Batch) {
 			}
 		}
 	}
+	hasFetchedLargeEntry := slices.ContainsFunc(b.operands, func(o operand) bool {
+		return o.isFetched && o.owner.size >= largeEntryBytes
+	})
 	for _, it := range b.items {
+		// Reads of large values can all time out, and then no result shows their size.
+		if it.missingReadCount > maxDeferredReads && !hasFetchedLargeEntry {
+			r.backgroundReads.largeValuesExpiry = r.now + timing.CallTimeout
+		}
 		it.isAborted = it.isAborted || it.missingReadCount > 0
 	}
 	r.abandonOutcomeRead(b)
@@ -167,6 +175,10 @@ func (r *Resolver) planValueReads(b *Batch, isLarge bool) {
 			continue
 		}
 		if isLarge && !b.keepsLargeEntries && len(b.fetchedOperands)-first == maxRoundKeys {
+			// Full first rounds of concurrent batches with large values would all time out.
+			if b.isSampleRound = !b.hasPlannedRound && r.now < r.backgroundReads.largeValuesExpiry; b.isSampleRound {
+				b.fetchedOperands = b.fetchedOperands[:first+maxRequestKeys]
+			}
 			break
 		}
 		r.operandByHash[o.hash] = index
@@ -272,7 +284,7 @@ func (r *Resolver) supplyValues(b *Batch, operandIndexes []int, result *pb.ReadR
 	if len(result.Outcomes) > 0 {
 		return txn.ErrMalformed.Withf("prefetch result has %d outcomes, expected 0", len(result.Outcomes))
 	}
-	if b.summarizedBytes += result.SummarizedBytes; b.summarizedBytes >= minLargeValueBytes {
+	if b.summarizedBytes += result.SummarizedBytes; b.hasLargeValues() {
 		r.backgroundReads.largeValuesExpiry = r.now + timing.CallTimeout
 	}
 	reader := txn.NewReader(result.Values)
