@@ -10,4 +10,4 @@ outage-15. Found by an independent model-run test of valid transactions at the l
 
 **Tests.** `TestSlowReadsOfLargeEntryDoNotDelayOthers`, `TestLargeEntryWhoseReadsOutlastTheQueueWaitIsAborted`, `TestHandoverDuringBackgroundReadRequestsResend`.
 
-**Cost.** A large entry has 4 reads in progress instead of 16, and is sent twice if they take over 50 ms. The transaction above takes 1.75 to 2.4 s. Background reads serve one entry at a time, so several such clients can all reach the abort at 4 s. Beyond 32 MiB of background reads, and for many entries below 8 KiB, the timeout of the batch is still the only limit.
+**Cost.** A large entry has 4 reads in progress instead of 16, and is sent twice if they take over 50 ms. The transaction above takes 1.75 to 2.4 s. Background reads serve one entry at a time, so several such clients can all reach the abort at 4 s. An [overload](overload-of-large-value-conditions.md) needed another fix. For many entries below 8 KiB, the timeout of the batch is still the only limit.
