@@ -18,7 +18,7 @@ changed in each run, and small commits took up to 10 s, but with 256 MiB more th
 8.5 s. So the limit was kept.
 
 The conflict window and its tables take up to 1 GiB outside the heap and the budget, in `90a87b3` too, so a sequencer or standby can exceed three times the
-budget. That follows from the code; no run has filled both. The default budget leaves 128 MiB for them, and such a window covers 5 s of only 225,000 writes per
+budget. `TestKnownIssueConflictWindowIsOutsideNodeBudget` passes the share that the heap leaves within 45,000 writes, also on `90a87b3`; no run has filled the heap too. The default budget leaves 128 MiB for them, and such a window covers 5 s of only 225,000 writes per
 second, where the target has 390,000. So the window was not reduced, and the README lists the issue.
 
 ## Tokens: as specified
