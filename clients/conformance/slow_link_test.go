@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -180,6 +181,84 @@ func TestSlowUploadCommitsWithTwoEndpoints(t *testing.T) {
 	t.Parallel()
 	forEachLibrary(t, func(t *testing.T, tested library) {
 		requireStatus(t, history.Committed, startWithSlowUploads(t, tested)(newLargeCommit()))
+	})
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+// startUploadProxy returns an address that leads to target. After each largeReplyBytes of requests, a connection
+// forwards nothing while it calls onUpload.
+func startUploadProxy(t *testing.T, target string, onUpload func()) string {
+	listener := openListener(t)
+	forward := func(conn, node net.Conn) {
+		var stall sync.Mutex
+		go func() {
+			_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
+				stall.Lock()
+				defer stall.Unlock()
+				return conn.Write(data)
+			}), node)
+			_ = conn.Close()
+		}()
+		byteCount := 0
+		_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
+			if byteCount += len(data); byteCount >= largeReplyBytes {
+				byteCount -= largeReplyBytes
+				stall.Lock()
+				onUpload()
+				stall.Unlock()
+			}
+			return node.Write(data)
+		}), conn)
+		_ = node.Close()
+	}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			if node, err := net.Dial("tcp", target); err == nil {
+				go forward(conn, node)
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// The poll of the watch times out behind the upload.
+func TestKnownIssueSlowUploadBesideWatchIsRepeated(t *testing.T) {
+	t.Parallel()
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		if tested.name != "cpp" && tested.name != "csharp" {
+			t.Skip("its watches do not share a connection with large commits")
+		}
+		var uploadCount atomic.Int64
+		proxy := startUploadProxy(t, serve(t, tested, security.Policy{}, seqkvtest.StartCluster(t).DB), func() {
+			if uploadCount.Add(1) == 1 {
+				time.Sleep(3500 * time.Millisecond)
+			}
+		})
+		// The second endpoint refuses connections, so the watch and the commits share one.
+		run, watched := tested.start(t, clientConfig{endpoints: []string{proxy, "127.0.0.1:0"}}), make(chan result, 1)
+		go func() { watched <- run(plan{Watch: &watchPlan{Prefix: "end", AfterVersion: new(uint64), Count: 1}}) }()
+		commitAdd := func(key string) {
+			require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+				return getFailure(run(newPlan(newAdd(key))))
+			}))
+		}
+		// The first upload has short attempts. The add waits for its resends.
+		run(newLargeCommit())
+		commitAdd("n")
+		uploadCount.Store(0)
+		finished := run(newLargeCommit())
+		var symptom error
+		if count := uploadCount.Load(); count > 1 {
+			symptom = fmt.Errorf("the commit was uploaded %d times, expected once", count)
+		}
+		// A driver does not exit before its watch has ended.
+		commitAdd("end")
+		require.NoError(t, getFailure(<-watched))
+		require.Contains(t, []string{"", "ABORTED"}, finished.Reason, finished.Message)
+		knownissue.ExpectFailure(t, "slow-upload-beside-watch", symptom)
 	})
 }
 
