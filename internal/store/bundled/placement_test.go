@@ -180,6 +180,22 @@ func TestChangesThatCannotCompleteAreRefused(t *testing.T) {
 	require.Equal(t, version, c.getTopology().Version)
 }
 
+func TestRemovalIsRefusedWhileTheFullSpareIsSilent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterShape{processCount: 4, partitionCount: 1, configure: useFillableDisk})
+	full := c.processes[3]
+	c.fillDisks(full)
+	c.stop(full)
+	c.waitForEach(func(process *testProcess) error {
+		if process.cluster.GetView().IsLive(full.name) {
+			return fmt.Errorf("%s considers %s live", process.name, full.name)
+		}
+		return nil
+	})
+	_, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{RemoveNames: []string{"store-2"}})
+	require.ErrorContains(t, err, `copy of store "store-2" has a full disk`)
+}
+
 func TestRemovalOfTheOnlyReplicaIsRefused(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterShape{processCount: 2, replicaCount: 1, partitionCount: 1})

@@ -212,17 +212,17 @@ func (c *Controller) checkDiskSpace(ctx context.Context, address string) error {
 // planChange modifies next as request asks, or returns the reason why that change could not complete.
 func planChange(
 	next *clusterpb.Topology, added []*clusterpb.Process, request *clusterpb.ChangeRequest,
-	availability membership.Availability,
+	view *membership.View,
 ) error {
-	isAvailable := func(name string) bool { return topology.AcceptsCopies(availability.Reports[name]) }
+	isAvailable := func(name string) bool { return topology.AcceptsCopies(view.Reports[name]) }
 	if len(request.RemoveNames) > 0 || (request.ReplicaCount != 0 && request.ReplicaCount < next.ReplicaCount) {
 		// The processes that stay replace others. A stalled one merely delays any other change.
-		isAvailable = availability.CanTakeOver
+		isAvailable = view.GetAvailability().CanTakeOver
 	}
 	if err := topology.PlanChange(next, added, request, isAvailable); err != nil {
 		return err
 	}
-	return topology.CheckRemoval(next, request.RemoveNames, availability.Reports)
+	return topology.CheckRemoval(next, request.RemoveNames, view.LastReports)
 }
 
 // ServeChange answers Operator.Change. It blocks for up to changeTimeout.
@@ -263,7 +263,7 @@ func (c *Controller) ServeChange(ctx context.Context, conn *wire.Conn, frame wir
 			return txn.ErrInvalidArgument.Withf("the number of queue partitions cannot be lowered before cluster " +
 				"version 5; run 'seqkv upgrade finalize'")
 		}
-		if err := planChange(next, added, &request, c.config.Cluster.GetView().GetAvailability()); err != nil {
+		if err := planChange(next, added, &request, c.config.Cluster.GetView()); err != nil {
 			return err
 		}
 		err := c.commitTopology(ctx, next)

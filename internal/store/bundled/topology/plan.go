@@ -121,7 +121,7 @@ func PlanChange(
 }
 
 // CheckRemoval returns an error if the processes with names, which topology is removing, could not give away all
-// their copies even once every process is reachable. reports are of the live processes.
+// their copies even once every process is reachable. reports has the last report of each, also of silent ones.
 func CheckRemoval(topology *clusterpb.Topology, names []string, reports map[string]*clusterpb.Report) error {
 	final := topology.CloneVT()
 	AssignMembers(final, func(name string) bool { return !reports[name].GetIsDiskFull() }, isNeverLost, nil)
