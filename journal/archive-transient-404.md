@@ -8,6 +8,6 @@ Suggested by an independent model-run test of the operator's tools.
 
 **Fix.** A manifest that is absent, but still listed, is read up to ten times, once a second.
 
-**Test.** `TestBrieflyAbsentManifestIsNoGap` fails without the fix.
+**Test.** `TestBrieflyAbsentManifestIsNoGap` fails without the fix. `TestRestoreDoesNotWaitForManifestWithDeleteMarker` fails if a restore repeats the read of a manifest whose deletion the bucket confirms.
 
 **Cost.** A manifest that stays listed and absent delays each listing by 9 s.

@@ -233,6 +233,28 @@ func TestRestoreSurvivesFaultyReads(t *testing.T) {
 	}
 }
 
+func TestRestoreDoesNotWaitForManifestWithDeleteMarker(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t)
+	server, objects := openMockBucket(t)
+	stop := startArchiver(t, source.client, objects, testConfig)
+	waitForVersion(t, objects, 0)
+	stop()
+	deletedName := path.Join(baseDirectory, strings.Repeat("0", 20)+"-1", manifestName)
+	server.AddDeleteMarker(deletedName)
+	var readCount atomic.Int64
+	server.SetFaults(func(method, key string) s3test.Fault {
+		if method == http.MethodGet && key == deletedName {
+			readCount.Add(1)
+		}
+		return s3test.None
+	})
+	_, err := PlanRestore(t.Context(), objects, RestorePoint{}, io.Discard)
+	require.NoError(t, err)
+	require.Positive(t, readCount.Load())
+	require.Less(t, readCount.Load(), int64(maxManifestAttempts))
+}
+
 func TestStrayOrMissingMarkerStopsNoRestore(t *testing.T) {
 	t.Parallel()
 	ctx, objects := t.Context(), openDirectory(t)

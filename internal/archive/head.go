@@ -48,18 +48,32 @@ func (a *Archiver) putHead(ctx context.Context, head Position) error {
 		}
 	}()
 	wakeup.Wait(ctx, isRead, maxHeadReadDelay)
-	data := a.encodeLaterHead(head, *cmp.Or(stored.Load(), &head))
-	err := objectstore.UpdateObject(ctx, a.objects, headName, data, func(current []byte) []byte {
-		var other headRecord
-		label, records, err := decodeObject(current)
-		if err != nil || !bytes.Equal(label, a.getLabel(headName)) ||
-			visitRecords(headName, records, func(record []byte) error { return json.Unmarshal(record, &other) }) != nil {
-			return data
+	previous := *cmp.Or(stored.Load(), &head)
+	data := a.encodeLaterHead(head, previous)
+	merge := func(current []byte) []byte {
+		if other, isValid := a.decodeHead(current); isValid {
+			return a.encodeLaterHead(head, other)
 		}
-		a.recordHeadWriter(other)
-		return a.encodeLaterHead(head, other.Position)
-	})
-	return recordWrite(headName, data, err)
+		return data
+	}
+	isLater := func(current []byte) bool {
+		other, isValid := a.decodeHead(current)
+		// data has the later one of head and previous.
+		return isValid && comparePositions(other, head) > 0 && comparePositions(other, previous) > 0
+	}
+	return recordWrite(headName, data, objectstore.UpdateObject(ctx, a.objects, headName, data, merge, isLater))
+}
+
+// decodeHead is readHead for the content of the object.
+func (a *Archiver) decodeHead(content []byte) (position Position, isValid bool) {
+	var head headRecord
+	label, records, err := decodeObject(content)
+	if err != nil || !bytes.Equal(label, a.getLabel(headName)) ||
+		visitRecords(headName, records, func(record []byte) error { return json.Unmarshal(record, &head) }) != nil {
+		return Position{}, false
+	}
+	a.recordHeadWriter(head)
+	return head.Position, true
 }
 
 func (a *Archiver) encodeLaterHead(head, other Position) []byte {

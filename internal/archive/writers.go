@@ -66,6 +66,8 @@ type writerRegistration struct {
 	signingDeadline time.Time
 	// unansweredDeadlines has cluster times by the absentName of RecordUnansweredWrite.
 	unansweredDeadlines map[string]int64
+	// recordPutDeadline is the cluster time until which an unanswered PUT of the record can take effect.
+	recordPutDeadline int64
 }
 
 func (w *writerRegistration) RegisterWrite(ctx context.Context) (time.Time, error) {
@@ -124,7 +126,13 @@ func (w *writerRegistration) putRecord(ctx context.Context, record writerRecord)
 	if err != nil {
 		return err
 	}
-	if err = w.repository.objects.Overwrite(ctx, w.name, data); err == nil {
+	isUnanswered, err := objectstore.DetectUnansweredPuts(ctx, func(ctx context.Context) error {
+		return w.repository.objects.Overwrite(ctx, w.name, data)
+	})
+	if isUnanswered {
+		w.recordPutDeadline = w.now() + objectstore.RequestLifetime.Microseconds()
+	}
+	if err == nil {
 		w.record = record
 	}
 	return recordWrite(w.name, data, err)
@@ -157,8 +165,10 @@ func (w *writerRegistration) release(parent context.Context) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
 	defer cancel()
 	defer context.AfterFunc(parent, func() { wakeup.Sleep(ctx, writerReleaseTimeout); cancel() })()
-	// The bucket may deny deletions.
-	if w.now() < w.getUnansweredDeadline() || w.repository.objects.Delete(ctx, w.name) != nil {
+	// A late PUT would create a deleted record again. The bucket may also deny deletions.
+	if w.now() < max(w.getUnansweredDeadline(), w.recordPutDeadline) || w.repository.objects.Delete(ctx, w.name) != nil {
+		// Deadline keeps an erasure from deleting the record before such a PUT has expired.
+		w.record.Deadline = max(w.record.Deadline, w.recordPutDeadline)
 		if err := w.putFence(ctx, math.MaxUint64); err != nil {
 			slog.Warn("cannot release the record of this writer; erasures will wait until it expires", "error", err)
 		}

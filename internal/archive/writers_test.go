@@ -17,6 +17,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/archive/objectstore/s3test"
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
@@ -150,6 +151,36 @@ func TestLaterRepetitionEndsWaitForUnansweredPut(t *testing.T) {
 			require.NoError(t, checkWriters())
 		}
 	}
+}
+
+// releaseBeforeLatePut returns what an erasure waits for once a bucket has executed the first PUT of a released record.
+func releaseBeforeLatePut(t *testing.T, ignoresConditions bool) error {
+	server, objects := openMockBucket(t)
+	server.IgnoresConditions.Store(ignoresConditions)
+	a := NewArchiver(disconnectedCluster{}, objects, testConfig)
+	a.clusterID = "00000000-0000-0000-0000-000000000001"
+	require.NoError(t, a.claimDestination(t.Context()))
+	delayFirstPut(server, writerDirectory)
+	require.NoError(t, a.putRows(t.Context(), "log/1", nil, 1))
+	a.writer.release(t.Context())
+	eraser := fenceArchive(t, objects, 2)
+	require.NoError(t, eraser.WaitForWriters(t.Context(), 2, 0, io.Discard))
+	require.Equal(t, 1, server.ApplyDelayedRequests())
+	return eraser.WaitForWriters(t.Context(), 2, 0, io.Discard)
+}
+
+func TestLatePutDoesNotRestoreReleasedWriterRecord(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, releaseBeforeLatePut(t, false))
+}
+
+func TestKnownIssueLatePutWithoutConditionsDelaysErasure(t *testing.T) {
+	t.Parallel()
+	symptom := releaseBeforeLatePut(t, true)
+	if symptom != nil {
+		require.ErrorContains(t, symptom, "has not confirmed")
+	}
+	knownissue.ExpectFailure(t, "late-put-delays-erasure", symptom)
 }
 
 func TestDamagedWriterRecordExpires(t *testing.T) {

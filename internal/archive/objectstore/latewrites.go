@@ -69,6 +69,14 @@ func sendTracked(transport http.RoundTripper, request *http.Request) (*http.Resp
 	return response, err
 }
 
+// DetectUnansweredPuts calls write, which must not use a WriteTracker. It reports whether one of its PUTs can take effect
+// for another RequestLifetime.
+func DetectUnansweredPuts(ctx context.Context, write func(context.Context) error) (isUnanswered bool, err error) {
+	state := putState{signingDeadline: time.Now().Add(RequestLifetime)}
+	err = write(context.WithValue(ctx, putStateKey{}, &state))
+	return state.isUnanswered, err
+}
+
 // putTracked writes an object under the WriteTracker of ctx. checkErr is an error of that or of checkAttempt, which
 // precede each attempt in this order.
 func (b *bucket) putTracked(

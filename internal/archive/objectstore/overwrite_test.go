@@ -2,9 +2,11 @@ package objectstore
 
 import (
 	"net/http"
+	"os"
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/archive/objectstore/s3test"
@@ -58,4 +60,24 @@ func TestOverwriteSucceedsIfConditionsOrReadsAreRefused(t *testing.T) {
 			requireOverwrite("after a deletion")
 		}
 	}
+}
+
+func TestPausedUpdateOfFileDoesNotUndoLaterOne(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	objects := &directory{root: root}
+	require.NoError(t, objects.Put(t.Context(), "head", []byte("1")))
+	isPaused := false
+	// The other write takes place between the check and the rename.
+	require.NoError(t, UpdateObject(t.Context(), objects, "head", []byte("2"), nil, func(current []byte) bool {
+		if !isPaused {
+			isPaused = true
+			assert.NoError(t, UpdateObject(t.Context(), objects, "head", []byte("3"), nil, func([]byte) bool { return false }))
+		}
+		return string(current) > "2"
+	}))
+	requireContent(t, objects, "head", "3")
+	entries, err := os.ReadDir(root)
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
 }

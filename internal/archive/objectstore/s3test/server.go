@@ -41,6 +41,8 @@ const (
 	ProxyPage
 	// ProxyNotFound responds with status 404 and plain text.
 	ProxyNotFound
+	// Delay responds with status 504, and applies the request in ApplyDelayedRequests.
+	Delay
 )
 
 // MethodList stands for a GET of the bucket.
@@ -50,8 +52,9 @@ const MethodList = "LIST"
 type FaultSelector func(method, key string) Fault
 
 type version struct {
-	id   string
-	data []byte
+	id             string
+	data           []byte
+	isDeleteMarker bool
 }
 
 // Server has one versioned bucket of any name. It checks no signature.
@@ -64,6 +67,7 @@ type Server struct {
 	mutex       sync.Mutex
 	objects     map[string][]version
 	putCount    int
+	delayed     []func()
 }
 
 // StartServer returns a server on loopback that stops when t ends.
@@ -89,6 +93,26 @@ func (s *Server) CountVersions(key string) int {
 	return len(s.objects[key])
 }
 
+// AddDeleteMarker deletes key but keeps it in listings, as SeaweedFS does with an object that precedes the versioning.
+func (s *Server) AddDeleteMarker(key string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.putCount++
+	s.objects[key] = append(s.objects[key], version{id: strconv.Itoa(s.putCount), isDeleteMarker: true})
+}
+
+// ApplyDelayedRequests applies the requests that have got Delay since the last call, and returns their number.
+func (s *Server) ApplyDelayedRequests() int {
+	s.mutex.Lock()
+	delayed := s.delayed
+	s.delayed = nil
+	s.mutex.Unlock()
+	for _, apply := range delayed {
+		apply()
+	}
+	return len(delayed)
+}
+
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	method := request.Method
 	_, key, _ := strings.Cut(request.URL.Path[1:], "/")
@@ -109,6 +133,12 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		writeResponse(writer, request, None, http.StatusOK, []byte("<html><body>Maintenance</body></html>"))
 	case fault == ProxyNotFound:
 		http.NotFound(writer, request)
+	case fault == Delay:
+		clone := request.Clone(request.Context())
+		s.mutex.Lock()
+		s.delayed = append(s.delayed, func() { s.applyRequest(http.Header{}, clone, method, key, content) })
+		s.mutex.Unlock()
+		writer.WriteHeader(http.StatusGatewayTimeout)
 	case fault == Stall:
 		<-request.Context().Done()
 	default:
@@ -162,7 +192,7 @@ func (s *Server) applyRequest(
 	if id := query.Get("versionId"); id != "" {
 		versions = slices.DeleteFunc(slices.Clone(versions), func(v version) bool { return v.id != id })
 	}
-	if len(versions) == 0 {
+	if len(versions) == 0 || versions[len(versions)-1].isDeleteMarker {
 		return http.StatusNotFound, []byte("<Error><Code>NoSuchKey</Code></Error>")
 	}
 	header.Set("ETag", strconv.Quote(versions[len(versions)-1].id))
@@ -205,13 +235,17 @@ func (s *Server) formatVersions(prefix string) []byte {
 		IsLatest  bool
 	}
 	var page struct {
-		XMLName xml.Name `xml:"ListVersionsResult"`
-		Version []entry
+		XMLName               xml.Name `xml:"ListVersionsResult"`
+		DeleteMarker, Version []entry
 	}
 	for key, versions := range s.objects {
 		for index, v := range versions {
-			if strings.HasPrefix(key, prefix) {
-				page.Version = append(page.Version, entry{key, v.id, index == len(versions)-1})
+			if !strings.HasPrefix(key, prefix) {
+				continue
+			} else if listed := (entry{key, v.id, index == len(versions)-1}); v.isDeleteMarker {
+				page.DeleteMarker = append(page.DeleteMarker, listed)
+			} else {
+				page.Version = append(page.Version, listed)
 			}
 		}
 	}
