@@ -1,6 +1,7 @@
 package bundled
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
 )
 
@@ -97,6 +99,48 @@ func TestOnlyCopyOutlastsUnreadableFiles(t *testing.T) {
 			w.checkAll()
 		})
 	}
+}
+
+func TestImportOutlastsFailedReadOfStagedTable(t *testing.T) {
+	t.Parallel()
+	var isNextReadFailing atomic.Bool
+	c := startCluster(t, withConfig(defaultLayout, func(config *Config) {
+		if config.Endpoint.Name != "store-4" {
+			return
+		}
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, "staging") &&
+				strings.HasSuffix(operation.Path, ".sst") && isNextReadFailing.Swap(false) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	}))
+	w := c.startWorkload()
+	w.applyBatches(3)
+	spare := c.startSpare()
+	c.waitUntil(func() error {
+		if spare.shards.GetStore() == nil {
+			return errors.New("storage is not open")
+		}
+		return nil
+	})
+	isNextReadFailing.Store(true)
+	version, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{
+		AddAddresses: []string{spare.config.Address}, RemoveNames: []string{"store-3"},
+	})
+	require.NoError(t, err)
+	c.waitUntil(func() error {
+		require.NoError(t, context.Cause(spare.Context()))
+		if len(spare.shards.GetStore().GetExtents()) == 0 {
+			return errors.New("the import has not ended")
+		}
+		return nil
+	})
+	require.False(t, isNextReadFailing.Load())
+	c.waitUntilSettled(version)
+	c.stop(c.processes[2])
+	w.checkAll()
 }
 
 func TestTableThatVanishesDuringARepairIsRepairedToo(t *testing.T) {

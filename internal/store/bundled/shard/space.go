@@ -60,7 +60,7 @@ func (d *Store) dropMovedShards() error {
 	if err := d.dropCopies(kept, dropped); err != nil {
 		return err
 	}
-	if _, err := d.engine.Checkpoint(d.ctx); !isDiskFull(err) {
+	if _, err := d.engine.Checkpoint(d.ctx); !isDiskFull(err) && !isReadFailure(err) {
 		return err
 	}
 	return nil

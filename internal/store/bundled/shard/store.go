@@ -207,15 +207,30 @@ func (d *Store) publishCopies(served topology.ExtentSet, loss *clusterpb.Loss) {
 	d.loss.Store(loss)
 }
 
-// makeCheckpoint waits while the disk is full.
+// maxCheckpointReadFailures limits the checkpoints of one call that may fail to read a table. The engine waits a second
+// after each.
+const maxCheckpointReadFailures = 30
+
+// makeCheckpoint waits while the disk is full, and repeats a checkpoint that could not read a table.
 func (d *Store) makeCheckpoint() error { return d.makeCheckpointWithin(d.ctx) }
 
 func (d *Store) makeCheckpointWithin(ctx context.Context) error {
-	for {
-		if _, err := d.engine.Checkpoint(ctx); !isDiskFull(err) || !wakeup.Sleep(ctx, timing.MaxRetryDelay) {
+	for readFailureCount := 0; ; {
+		_, err := d.engine.Checkpoint(ctx)
+		if isReadFailure(err) && readFailureCount < maxCheckpointReadFailures {
+			readFailureCount++
+		} else if !isDiskFull(err) {
+			return err
+		}
+		if !wakeup.Sleep(ctx, timing.MaxRetryDelay) {
 			return err
 		}
 	}
+}
+
+// isReadFailure reports whether err is an EIO from a table that does not count as damaged.
+func isReadFailure(err error) bool {
+	return errors.Is(err, syscall.EIO) && errors.Is(err, txn.ErrUnavailable) && !errors.Is(err, engine.ErrCorrupt)
 }
 
 func isDiskFull(err error) bool {

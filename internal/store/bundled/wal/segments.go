@@ -51,7 +51,7 @@ func (l Location) ReadEntry(index, term uint64, size int) ([]byte, error) {
 		}
 	}
 	return nil, fmt.Errorf("read entry %d at offset %d of %s: %w",
-		index, l.offset, l.segment.file.path, errors.Join(errChecksum, err))
+		index, l.offset, l.segment.file.path, err)
 }
 
 // segmentFile is an open file that may be read while it is being closed.

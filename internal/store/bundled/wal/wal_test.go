@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -205,4 +206,23 @@ func TestRepeatedBatchKeepsTheChainIntact(t *testing.T) {
 		assert.Equal(t, expected, reopened.describeLog())
 		assert.False(t, reopened.disk.HasQuarantinedFiles())
 	}
+}
+
+func TestFailedReadIsNotReportedAsChecksumMismatch(t *testing.T) {
+	t.Parallel()
+	var isReadFailing atomic.Bool
+	f := openDiskFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && isReadFailing.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})), rand.New(rand.NewPCG(1, 0)))
+	for len(f.Entries) == 0 {
+		f.writeSyncedBatch()
+	}
+	isReadFailing.Store(true)
+	entry := f.Entries[0]
+	_, err := entry.Location.ReadEntry(f.Snapshot.Index+1, entry.Term, entry.Size)
+	require.ErrorIs(t, err, syscall.EIO)
+	require.NotErrorIs(t, err, errChecksum)
 }
