@@ -21,4 +21,4 @@ On four shared cores the epoch now stays, and puts have a median of 6 ms and a m
 
 **Test.** `TestOverloadOfConditionsOnLargeValuesKeepsLeaseAndProgress`.
 
-**Cost.** The excess is aborted after 4 s instead of refused with `OVERLOADED`, and in an overload an older entry can be passed by newer ones. A batch with many conditions on small values needs one more round trip while large values are expected.
+**Cost.** The excess is aborted after 4 s instead of refused with `OVERLOADED` (`TestKnownIssueOverloadOfLargeValueConditionsIsAborted`), and in an overload an older entry can be passed by newer ones. A batch with many conditions on small values needs one more round trip while large values are expected.

@@ -18,6 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/knownissue"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
 )
@@ -76,6 +78,50 @@ func TestOverloadIsRefused(t *testing.T) {
 	}
 	report := checkHistory(t, cluster, withFaults)
 	require.Positive(t, report.ErrorCounts[history.ErrorRefused], "nothing was refused")
+}
+
+// The budget of the sequencer's heap covers neither the drain buffers of several partitions nor large decoded entries.
+func TestKnownIssueLargeTransactionsExceedSmallMemory(t *testing.T) {
+	const (
+		storeMemoryBytes = 256 << 20
+		workerCount      = 48
+		mutationCount    = 3000
+		paddingBytes     = 1000
+		maxLoadDuration  = 8 * time.Second
+	)
+	skipWithRaceDetector(t)
+	if runtime.GOOS != "linux" {
+		t.Skip("the peak memory of a process is read from /proc")
+	}
+	cluster := startCluster(t, harness.Options{
+		Options: devcluster.Options{StoreMemoryBytes: storeMemoryBytes, QueuePartitions: 4}, EmbeddedCount: 4,
+	})
+	require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+	require.NoError(t, cluster.SetSyncDelay(100*time.Millisecond, cluster.Stores...))
+	ctx, cancel := context.WithTimeout(t.Context(), maxLoadDuration)
+	var workers sync.WaitGroup
+	defer func() { cancel(); workers.Wait() }()
+	for index := range workerCount {
+		client, transaction := cluster.Clients[index%len(cluster.Clients)], &history.Transaction{}
+		for offset := range mutationCount {
+			key := fmt.Sprintf("%s/%02d/%04d", strings.Repeat("x", paddingBytes), index, offset)
+			transaction.Mutations = append(transaction.Mutations, newAdd(key, 1).Mutations...)
+		}
+		workers.Go(func() {
+			for ctx.Err() == nil {
+				client.Commit(ctx, cluster.Recorder.NewID(0), transaction)
+			}
+		})
+	}
+	var symptom error
+	for symptom == nil && wakeup.Sleep(ctx, 100*time.Millisecond) {
+		for _, store := range cluster.Stores {
+			if peak := getPeakMemoryBytes(t, store); peak > storeMemoryBytes {
+				symptom = fmt.Errorf("%s has used %d MiB with --memory %dMiB", store.Name, peak>>20, storeMemoryBytes>>20)
+			}
+		}
+	}
+	knownissue.ExpectFailure(t, "large-transactions-exceed-memory", symptom)
 }
 
 func TestFullDisksRefuseWorkAndRecover(t *testing.T) {

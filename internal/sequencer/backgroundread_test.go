@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -114,8 +115,8 @@ func TestConcurrentEntriesWithLargeValuesDoNotDelayOthers(t *testing.T) {
 }
 
 // runLargeValueClients runs clientCount clients that repeat conditions on large values, and one that repeats a put.
-// It returns the number of large commits and the longest latency of a put, both after a warm-up.
-func runLargeValueClients(c *cluster, holder *node, clientCount int) (commitCount int, maxLatency time.Duration) {
+// It returns the numbers of large commits and aborts and the longest latency of a put, all after a warm-up.
+func runLargeValueClients(c *cluster, holder *node, clientCount int) (commitCount, abortCount int, maxLatency time.Duration) {
 	const warmUpDuration, totalDuration = 5 * time.Second, 13 * time.Second
 	start, transactions := time.Now(), map[txn.ID]txn.Transaction{}
 	var putTime time.Time
@@ -146,6 +147,8 @@ func runLargeValueClients(c *cluster, holder *node, clientCount int) (commitCoun
 			}
 			if status == txn.StatusCommitted && isMeasured {
 				commitCount++
+			} else if status == txn.StatusAborted && isMeasured {
+				abortCount++
 			}
 			if status != txn.StatusDeferred {
 				t.ID = txn.NewID(c.Now())
@@ -154,25 +157,45 @@ func runLargeValueClients(c *cluster, holder *node, clientCount int) (commitCoun
 			time.Sleep(3 * time.Millisecond)
 		}
 	}
-	return commitCount, maxLatency
+	return commitCount, abortCount, maxLatency
+}
+
+// startLargeValueCluster starts two nodes on a store whose values have the maximum size.
+func startLargeValueCluster(t *testing.T) (c *cluster, holder *node) {
+	c = startDeferringCluster(t)
+	holder = c.startNode(1)
+	c.startNode(1)
+	c.change(func() {
+		c.cpuTimePerKey, c.summarizedBytesPerKey = 150*time.Microsecond, txn.MaxValueBytes
+		c.store.AllowsAbortAfterDeferral = true
+	})
+	return c, holder
 }
 
 func TestOverloadOfConditionsOnLargeValuesKeepsLeaseAndProgress(t *testing.T) {
 	// The entries of 24 clients exceed the memory of the background reads.
 	for _, clientCount := range []int{16, 24} {
 		synctest.Test(t, func(t *testing.T) {
-			c := startDeferringCluster(t)
-			holder := c.startNode(1)
-			c.startNode(1)
-			c.change(func() {
-				c.cpuTimePerKey, c.summarizedBytesPerKey = 150*time.Microsecond, txn.MaxValueBytes
-				c.store.AllowsAbortAfterDeferral = true
-			})
-			commitCount, maxLatency := runLargeValueClients(c, holder, clientCount)
+			c, holder := startLargeValueCluster(t)
+			commitCount, _, maxLatency := runLargeValueClients(c, holder, clientCount)
 			t.Logf("%d clients: %d large commits, puts took at most %s", clientCount, commitCount, maxLatency)
 			require.EqualValues(t, 1, c.getState().Epoch)
 			require.GreaterOrEqual(t, commitCount, 3)
 			require.Less(t, maxLatency, leaseDuration/2)
 		})
 	}
+}
+
+// Nodes and stores refuse by the count and the size of entries, which do not show the size of the values to read.
+func TestKnownIssueOverloadOfLargeValueConditionsIsAborted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, holder := startLargeValueCluster(t)
+		commitCount, abortCount, _ := runLargeValueClients(c, holder, 16)
+		require.Positive(t, commitCount)
+		var symptom error
+		if abortCount > 0 {
+			symptom = fmt.Errorf("%d transactions were aborted after %s instead of refused", abortCount, txn.MaxQueueWait)
+		}
+		knownissue.ExpectFailure(t, "large-value-overload-aborts", symptom)
+	})
 }
