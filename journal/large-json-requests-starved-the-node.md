@@ -8,6 +8,8 @@
 
 **Fix.** A process decodes JSON requests above 32 KiB on at most half of its cores. The same case then kept the epoch, with 820 and 889 commits in two runs. The others were refused for `--api-memory`, and no outcome was unknown.
 
-**Test.** `TestOnlyLargeJSONRequestsWaitForADecodeSlot` fails without the fix.
+**A first fix was incomplete.** Its wait had no timeout, so a commit of 40 KiB took 12 s beside 300 such clients, as an independent model-run test of the fix found. A request now gets `OVERLOADED` after 1 s, and the longest call of that case took 1.2 s.
 
-**Cost.** Those requests wait in arrival order, and their decoding cannot use the other cores.
+**Tests.** `TestOnlyLargeJSONRequestsWaitForADecodeSlot` and `TestLargeJSONRequestWithoutADecodeSlotIsRefused` fail without the fix.
+
+**Cost.** Those requests wait in arrival order, are refused regardless of their size, and their decoding cannot use the other cores.

@@ -3,6 +3,7 @@ package grpc
 import (
 	"bytes"
 	"runtime"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -11,6 +12,8 @@ import (
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/frontend/kvservice"
 	"github.com/seqkv/seqkv/internal/lane"
+	"github.com/seqkv/seqkv/internal/timing"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // largeDecodeSlots limits the JSON requests above lane.MaxSmallBytes that the process decodes at a time. Hundreds of
@@ -57,14 +60,20 @@ func (jsonCodec) Marshal(response any) ([]byte, error) {
 }
 
 func (c jsonCodec) Unmarshal(data []byte, target any) error {
+	request := target.(*envelope)
 	if len(data) > lane.MaxSmallBytes {
-		largeDecodeSlots <- struct{}{}
-		defer func() { <-largeDecodeSlots }()
+		select {
+		case largeDecodeSlots <- struct{}{}:
+			defer func() { <-largeDecodeSlots }()
+		case <-time.After(timing.AttemptTimeout):
+			request.err = c.method.CountError(txn.ErrOverloaded.Withf(
+				"a JSON request of %d bytes waited %v for other large ones to be decoded", len(data), timing.AttemptTimeout))
+			return nil
+		}
 	}
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	// Base64 has no commas, so each one separates two fields or elements.
 	elementCount := bytes.Count(data, []byte(","))
-	request := target.(*envelope)
 	request.message, request.err = kvservice.Decode(c.method, elementCount, func(decoded convert.Message) error {
 		message := decoded.(proto.Message)
 		if err := protojson.Unmarshal(data, message); err != nil {
