@@ -184,6 +184,11 @@ func (tx *Txn) runAttempt(ctx context.Context, function func(*Txn) error) (*Outc
 			return nil, tx.err
 		}
 	}
+	if ctx.Err() == nil && (tx.err == nil || tx.localOutcome != nil && tx.localOutcome.Status != StatusDuplicate) {
+		if err := tx.checkExpiredItems(ctx); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case tx.localOutcome != nil && (tx.localOutcome.Status == StatusDuplicate || err == nil || errors.Is(err, tx.err)):
 		return tx.localOutcome, nil
@@ -197,6 +202,9 @@ func (tx *Txn) runAttempt(ctx context.Context, function func(*Txn) error) (*Outc
 func (tx *Txn) commit(ctx context.Context) (*Outcome, error) {
 	request := tx.request
 	if len(request.Mutations)+len(request.Conditions)+len(request.IdempotencyKey) == 0 {
+		if err := tx.checkExpiredItems(ctx); err != nil {
+			return nil, err
+		}
 		return &Outcome{Status: StatusCommitted, Version: request.ReadVersion}, nil
 	}
 	if err := ctx.Err(); err != nil {

@@ -40,6 +40,8 @@ type Txn struct {
 	// before the first read.
 	startTime    time.Time
 	expiryCutoff int64
+	// expiredItems, which have no values, were read with a deadline at or before expiryCutoff.
+	expiredItems []Item
 	// reservation is nil unless the transaction has waited for admission.
 	reservation *flow.Reservation
 	// mayBeInUse is set after a failed call, whose transport may still refer to txnBuffers.

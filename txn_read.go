@@ -89,9 +89,7 @@ func (tx *Txn) fetchItems(ctx context.Context, keys [][]byte) ([]Item, error) {
 	if err != nil {
 		return nil, tx.failAttempt(err)
 	}
-	if err := tx.adoptResponse(ctx, response); err != nil {
-		return nil, err
-	}
+	tx.adoptResponse(response)
 	if readsIdempotencyKey {
 		tx.checkIdempotencyKey(response.Entries[len(keys)])
 		if tx.err != nil {
@@ -101,35 +99,54 @@ func (tx *Txn) fetchItems(ctx context.Context, keys [][]byte) ([]Item, error) {
 	return slices.Clip(response.Entries[:len(keys)]), nil
 }
 
-// adoptResponse makes the version of response the snapshot. It fails the attempt if response has a key that had
-// expired before the first attempt, which the node does not check for a read at a version. The keys that expire
-// later are not checked, so that the retries end.
-func (tx *Txn) adoptResponse(ctx context.Context, response *ReadResponse) error {
+// adoptResponse makes the version of response the snapshot. It records the keys that had expired before the first
+// attempt, which the node does not check for a read at a version. The keys that expire later are not recorded, so
+// that the retries end.
+func (tx *Txn) adoptResponse(response *ReadResponse) {
 	isFirstRead := !tx.request.HasReadVersion
 	tx.request.ReadVersion, tx.request.HasReadVersion = response.ReadVersion, true
 	if tx.expiryCutoff == 0 {
-		margin := time.Since(tx.startTime) + clustertime.MaxError
-		tx.expiryCutoff = response.TransactionID.Time() - response.ExpiryClockLag - margin.Microseconds()
+		tx.expiryCutoff = tx.computeExpiryCutoff(response)
 	}
-	var keys [][]byte
-	var versions []uint64
 	for _, item := range response.Entries {
 		if !isFirstRead && item.ExpireTime != 0 && item.ExpireTime <= tx.expiryCutoff {
-			keys, versions = append(keys, item.Key), append(versions, item.Version)
+			tx.expiredItems = append(tx.expiredItems,
+				Item{Key: bytes.Clone(item.Key), Version: item.Version, ExpireTime: item.ExpireTime})
 		}
 	}
-	if keys == nil {
-		return nil
+}
+
+func (tx *Txn) computeExpiryCutoff(response *ReadResponse) int64 {
+	return response.GetExpiryClock() - (time.Since(tx.startTime) + clustertime.MaxError).Microseconds()
+}
+
+// checkExpiredItems fails an attempt that sends no commit if the sequencer agrees that one of tx.expiredItems has
+// expired. It has all of them deleted, so that one retry is enough.
+func (tx *Txn) checkExpiredItems(ctx context.Context) (expiryErr error) {
+	// The reply for so many keys is below txn.MaxReadBytes.
+	const keysPerRead = 100
+	for items := range slices.Chunk(tx.expiredItems, keysPerRead) {
+		if !slices.ContainsFunc(items, func(item Item) bool { return item.ExpireTime <= tx.expiryCutoff }) {
+			continue
+		}
+		keys := make([][]byte, len(items))
+		for index, item := range items {
+			keys[index] = item.Key
+		}
+		// A fresh read waits for the deletion of the keys that have expired by the sequencer's clock.
+		fresh, err := tx.db.backend.Read(ctx, ReadRequest{Keys: keys})
+		if err != nil {
+			return tx.failAttempt(err)
+		}
+		// The cutoff from a scan over gRPC is too late by the lag of the expiry clock.
+		tx.expiryCutoff = min(tx.expiryCutoff, tx.computeExpiryCutoff(fresh))
+		if !slices.EqualFunc(items, fresh.Entries, func(item, current Item) bool {
+			return item.ExpireTime > tx.expiryCutoff || item.Version == current.Version
+		}) {
+			expiryErr = tx.failAttempt(ErrSnapshotExpired.Withf("snapshot has a key that expired before the transaction began"))
+		}
 	}
-	// A fresh read waits for the deletion of the keys that have expired by the sequencer's clock.
-	fresh, err := tx.db.backend.Read(ctx, ReadRequest{Keys: keys})
-	if err != nil {
-		return tx.failAttempt(err)
-	}
-	if !slices.EqualFunc(fresh.Entries, versions, func(item Item, version uint64) bool { return item.Version == version }) {
-		return tx.failAttempt(ErrSnapshotExpired.Withf("snapshot has a key that expired before the transaction began"))
-	}
-	return nil
+	return expiryErr
 }
 
 // markContext keeps the first request from waiting for admission if the transaction has already waited, or if it is

@@ -44,9 +44,7 @@ func (tx *Txn) fetchPage(ctx context.Context, keyRange Range, limit int, reverse
 	if err != nil {
 		return nil, tx.failAttempt(err)
 	}
-	if err := tx.adoptResponse(ctx, &page.ReadResponse); err != nil {
-		return nil, err
-	}
+	tx.adoptResponse(&page.ReadResponse)
 	return page, nil
 }
 

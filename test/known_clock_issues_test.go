@@ -3,17 +3,26 @@
 package test
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"os"
+	"os/exec"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/knownissue"
+	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
+	"github.com/seqkv/seqkv/test/faultfs"
 	"github.com/seqkv/seqkv/test/harness"
 )
 
@@ -28,23 +37,47 @@ func startClusterWithExpiredKey(t *testing.T) *harness.Cluster {
 	return cluster
 }
 
-// The libraries for Python, C# and C++ send these two reads for a transaction.
-func TestKnownIssueSecondReadReturnsExpiredKey(t *testing.T) {
+// expiredKeyProgram prints a line after the first read of each attempt, and then the result of the last second read.
+const expiredKeyProgram = `
+import seqkv, sys
+values = []
+def read_session(transaction: seqkv.Transaction) -> None:
+    transaction.get("player")
+    print("started", flush=True)
+    values.append(transaction.get("session/00000").value)
+while True:
+    try:
+        seqkv.Client(sys.argv[1]).run_transaction(read_session)
+        break
+    except seqkv.Error as error:
+        print(error, file=sys.stderr)
+print(values[-1])
+`
+
+// The conformance suite has this case for each library, without a real expiry.
+func TestPythonTransactionReadsNoKeyThatExpiredBeforeItsStart(t *testing.T) {
 	t.Parallel()
-	db := startClusterWithExpiredKey(t).Clients[3].DB
-	response, err := db.Read(t.Context(), seqkv.ReadRequest{Keys: [][]byte{[]byte("player")}})
+	skipWithoutPython(t)
+	cluster := startClusterWithExpiredKey(t)
+	// This node cannot become the sequencer.
+	node := cluster.Nodes[1]
+	node.Command = append(node.Command, "--priority", "0")
+	require.NoError(t, node.Start())
+	command := exec.CommandContext(newTimeoutContext(t, 2*harness.RecoveryTimeout),
+		"python3", "-B", "-c", expiredKeyProgram, node.RESPAddress)
+	command.Env, command.Stderr = append(os.Environ(), "PYTHONPATH=../clients/python/src"), t.Output()
+	output, err := command.StdoutPipe()
 	require.NoError(t, err)
-	response, err = db.Read(t.Context(), seqkv.ReadRequest{
-		Keys: [][]byte{[]byte("session/00000")}, ReadVersion: response.ReadVersion, HasReadVersion: true,
-	})
-	var symptom error
-	if !errors.Is(err, seqkv.ErrSnapshotExpired) {
-		require.NoError(t, err)
-		if response.Entries[0].Exists {
-			symptom = errors.New("a transaction that began after the deadline has read the key")
-		}
+	require.NoError(t, command.Start())
+	lines := bufio.NewScanner(output)
+	require.True(t, lines.Scan())
+	require.NoError(t, cluster.Nodes[0].Start())
+	var lastLine string
+	for lines.Scan() {
+		lastLine = lines.Text()
 	}
-	knownissue.ExpectFailure(t, "suspect-16", symptom)
+	require.NoError(t, command.Wait())
+	require.Equal(t, "None", lastLine)
 }
 
 func TestTransactionReadsNoKeyThatExpiredBeforeItsStart(t *testing.T) {
@@ -64,18 +97,19 @@ func TestTransactionReadsNoKeyThatExpiredBeforeItsStart(t *testing.T) {
 			t.Parallel()
 			cluster := startClusterWithExpiredKey(t)
 			startSequencer := sync.OnceValue(cluster.Nodes[0].Start)
+			var exists bool
 			require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
-				_, err := cluster.Clients[3].DB.RunTransaction(ctx, func(tx *seqkv.Txn) error {
+				_, err := cluster.Clients[3].DB.RunTransaction(ctx, func(tx *seqkv.Txn) (err error) {
 					if _, err := tx.Get(ctx, []byte("player")); err != nil {
 						return err
 					}
 					require.NoError(t, startSequencer())
-					exists, err := checkExists(tx)
-					require.False(t, exists)
+					exists, err = checkExists(tx)
 					return err
 				})
 				return err
 			}))
+			require.False(t, exists)
 		})
 	}
 }
@@ -106,5 +140,51 @@ func TestKnownIssueFailoversDelayLoweredRetention(t *testing.T) {
 		}
 		return err
 	}))
+	knownissue.ExpectFailure(t, "suspect-30", symptom)
+}
+
+func TestKnownIssueReturningGatewayStepsClusterTime(t *testing.T) {
+	t.Parallel()
+	const lossSeconds = 1.0
+	url := pgtest.StartCluster(t).GetURL()
+	cluster := startCluster(t, harness.Options{Options: devcluster.Options{PostgresURL: url}})
+	connection, err := pgx.Connect(t.Context(), url)
+	require.NoError(t, err)
+	defer connection.Close(t.Context())
+	running, paused := cluster.Stores[0], cluster.Stores[2]
+	getOffset := func(store *devcluster.Process) float64 {
+		return getMetric(t, store, "seqkv_store_clock_offset_seconds")
+	}
+	require.NoError(t, harness.SendSignal(paused, syscall.SIGSTOP))
+	for _, store := range cluster.Stores {
+		require.NoError(t, cluster.UpdateSettings(store, func(s *faultfs.Settings) { s.ClockOffset = -time.Hour }))
+	}
+	var offset float64
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		// The other gateways delete this row after 10 minutes.
+		if _, err := connection.Exec(ctx, `DELETE FROM seqkv.members WHERE name IN
+			(SELECT name FROM seqkv.members WHERE name = $1 FOR UPDATE SKIP LOCKED)`, paused.Name); err != nil {
+			return err
+		}
+		if offset = getOffset(running); offset < time.Minute.Seconds() || offset > time.Hour.Seconds()-lossSeconds {
+			return fmt.Errorf("offset is %f s, expected %f s below one hour", offset, lossSeconds)
+		}
+		return nil
+	}))
+	start := time.Now()
+	require.NoError(t, harness.SendSignal(paused, syscall.SIGCONT))
+	var nextOffset float64
+	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+		pausedOffset := getOffset(paused)
+		if nextOffset = getOffset(running); math.Abs(nextOffset-pausedOffset) > lossSeconds/4 {
+			return fmt.Errorf("offsets are %f s and %f s", nextOffset, pausedOffset)
+		}
+		return nil
+	}))
+	var symptom error
+	// The correction continues at 10% of the elapsed time.
+	if step := nextOffset - offset + time.Since(start).Seconds()/10; step > lossSeconds/2 {
+		symptom = fmt.Errorf("cluster time has stepped forward by %.1f s", step)
+	}
 	knownissue.ExpectFailure(t, "suspect-30", symptom)
 }

@@ -58,12 +58,16 @@ func runWithEachUndo(t *testing.T, test func(*testing.T, undoFunction)) {
 	t.Parallel()
 	t.Run("go", func(t *testing.T) { test(t, undoInGo) })
 	t.Run("python", func(t *testing.T) {
-		err := exec.Command("python3", "-c", "import sys; sys.exit(sys.version_info < (3, 10))").Run()
-		if err != nil && os.Getenv("SEQKV_REQUIRE_CLIENTS") == "" {
-			t.Skip("no Python 3.10: ", err)
-		}
+		skipWithoutPython(t)
 		test(t, undoInPython)
 	})
+}
+
+func skipWithoutPython(t *testing.T) {
+	err := exec.Command("python3", "-c", "import sys; sys.exit(sys.version_info < (3, 10))").Run()
+	if err != nil && os.Getenv("SEQKV_REQUIRE_CLIENTS") == "" {
+		t.Skip("no Python 3.10: ", err)
+	}
 }
 
 // tradeAfterExploit passes gold from alice through bob to dave. It returns the keys that are expected after the undo.

@@ -3,11 +3,18 @@
 package conformance
 
 import (
+	"context"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/seqkvtest"
 	"github.com/seqkv/seqkv/test/history"
 )
 
@@ -63,5 +70,127 @@ func TestKeysExpire(t *testing.T) {
 			return second.Outcome == nil || second.Outcome.Status != history.Duplicate
 		}, time.Minute, time.Millisecond)
 		require.GreaterOrEqual(t, requireStatus(t, history.Committed, second).CommitTime, first.CommitTime+100_000)
+	})
+}
+
+// overdueDatabase gives every stored row the deadline expireTime, which the sequencer does not know. A fresh read of
+// such rows deletes them first, unless keepsRows is set.
+type overdueDatabase struct {
+	*seqkv.DB
+	expireTime, clockLag int64
+	keepsRows            bool
+	// freshReadCount counts the fresh reads that found a row.
+	freshReadCount atomic.Int64
+}
+
+// setDeadlines reports whether it has deleted the rows of response instead.
+func (d *overdueDatabase) setDeadlines(ctx context.Context, response *txn.ReadResponse, isFresh bool) (bool, error) {
+	response.ExpiryClockLag = d.clockLag
+	deletion := &txn.Transaction{ID: d.NewID()}
+	for index, item := range response.Entries {
+		if item.Exists {
+			response.Entries[index].ExpireTime = d.expireTime
+			deletion.Mutations = append(deletion.Mutations, txn.Mutation{Kind: txn.MutationDelete, Key: item.Key})
+		}
+	}
+	if !isFresh || len(deletion.Mutations) == 0 {
+		return false, nil
+	}
+	d.freshReadCount.Add(1)
+	if d.keepsRows {
+		return false, nil
+	}
+	_, err := d.Commit(ctx, deletion)
+	return true, err
+}
+
+func (d *overdueDatabase) Read(ctx context.Context, request txn.ReadRequest) (response *txn.ReadResponse, err error) {
+	for isStale := true; isStale && err == nil; {
+		if response, err = d.DB.Read(ctx, request); err == nil {
+			isStale, err = d.setDeadlines(ctx, response, !request.HasReadVersion)
+		}
+	}
+	return response, err
+}
+
+func (d *overdueDatabase) Scan(ctx context.Context, request txn.ScanRequest) (page *txn.ScanResponse, err error) {
+	for isStale := true; isStale && err == nil; {
+		if page, err = d.DB.Scan(ctx, request); err == nil {
+			isStale, err = d.setDeadlines(ctx, &page.ReadResponse, !request.HasReadVersion)
+		}
+	}
+	return page, err
+}
+
+func TestLaterReadOfKeyThatExpiredBeforeTransaction(t *testing.T) {
+	t.Parallel()
+	const hour = int64(time.Hour / time.Microsecond)
+	get, scan := newGet("session"), step{Kind: stepScan, Key: "s", End: "t"}
+	ownWrite := step{Kind: string(history.Put), Key: "session", ExpireTime: 1}
+	emptyScan := step{Kind: stepScan, Key: "a", End: "b"}
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		db := seqkvtest.StartCluster(t).DB
+		for _, testCase := range []struct {
+			name       string
+			steps      []step
+			clockLag   int64
+			keepsRows  bool
+			isReturned bool
+		}{
+			{name: "get", steps: []step{newGet("player"), get}},
+			{name: "scan", steps: []step{newGet("player"), scan}},
+			{name: "get after scan", steps: []step{emptyScan, get}},
+			{name: "sequencer keeps key", steps: []step{newGet("player"), get}, keepsRows: true, isReturned: true},
+			{name: "sequencer keeps row", steps: []step{newGet("player"), scan}, keepsRows: true, isReturned: true},
+			{name: "get under clock lag", steps: []step{emptyScan, get}, clockLag: 2 * hour, isReturned: true},
+			{name: "scan under clock lag", steps: []step{newGet("player"), scan}, clockLag: 2 * hour, isReturned: true},
+			{name: "own write and scan under clock lag", steps: []step{newGet("player"), newAdd("n"), scan},
+				clockLag: 2 * hour, isReturned: true},
+			{name: "own write", steps: []step{newGet("player"), ownWrite, get}, isReturned: true},
+		} {
+			t.Run(testCase.name, func(t *testing.T) {
+				database := &overdueDatabase{
+					DB: db, expireTime: db.NewID().Time() - hour, clockLag: testCase.clockLag, keepsRows: testCase.keepsRows,
+				}
+				run := tested.start(t, clientConfig{endpoints: []string{serve(t, tested, security.Policy{}, database)}})
+				requireStatus(t, history.Committed, run(newPlan(step{Kind: string(history.Put), Key: "session"})))
+				finished := run(newPlan(testCase.steps...))
+				requireStatus(t, history.Committed, finished)
+				items := finished.Attempts[len(finished.Attempts)-1].Reads[1].Items
+				isReturned := len(items) == 1 && items[0].Exists
+				require.Equal(t, testCase.isReturned, isReturned)
+				// Go needs one fresh read to learn the lag after a scan.
+				if isReturned && !testCase.keepsRows && tested.usesRESP() {
+					require.Zero(t, database.freshReadCount.Load())
+				}
+			})
+		}
+	})
+}
+
+func TestOneRetryRemovesAllExpiredKeys(t *testing.T) {
+	t.Parallel()
+	var puts []step
+	for index := range 250 {
+		puts = append(puts, step{Kind: string(history.Put), Key: fmt.Sprintf("s%03d", index)})
+	}
+	reads := []step{newGet("player"), newGet("s000"), newGet("s001"), {Kind: stepScan, Key: "s002", End: "t"}}
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		db := seqkvtest.StartCluster(t).DB
+		database := &overdueDatabase{DB: db, expireTime: db.NewID().Time() - time.Hour.Microseconds()}
+		run := tested.start(t, clientConfig{endpoints: []string{serve(t, tested, security.Policy{}, database)}})
+		for reason, steps := range map[string][]step{"": reads, reasonFunctionFailed: append(reads, step{Kind: stepFail})} {
+			requireStatus(t, history.Committed, run(newPlan(puts...)))
+			finished := run(newPlan(steps...))
+			require.Equal(t, reason, finished.Reason, finished.Message)
+			require.Len(t, finished.Attempts, 2)
+			require.Empty(t, finished.Attempts[1].Reads[3].Items)
+		}
+
+		// The sequencer checks the reads of a commit.
+		requireStatus(t, history.Committed, run(newPlan(puts...)))
+		database.freshReadCount.Store(0)
+		requireStatus(t, history.Committed, run(newPlan(append(reads, newAdd("n"))...)))
+		require.Zero(t, database.freshReadCount.Load())
 	})
 }

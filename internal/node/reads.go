@@ -128,6 +128,7 @@ func (n *Node) scanPage(ctx context.Context, request txn.ScanRequest) (*txn.Scan
 	response := &txn.ScanResponse{Covered: keyRange, More: result.More && len(result.Rows) > 0}
 	response.ReadResponse = txn.ReadResponse{
 		ReadVersion: result.Version, TransactionID: n.NewID(), Entries: make([]txn.Item, len(result.Rows)),
+		ExpiryClockLag: n.store.GetExpiryClockLag(),
 	}
 	for index, row := range result.Rows {
 		// The rows share one buffer, so a caller's append must not extend into the next row.

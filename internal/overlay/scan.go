@@ -25,6 +25,7 @@ func (w *Index) Scan(
 			return nil, nil, err
 		}
 		result.ReadVersion, result.TransactionID = page.ReadVersion, page.TransactionID
+		result.ExpiryClockLag = page.ExpiryClockLag
 		merged := remaining
 		if page.More {
 			var isExhausted bool

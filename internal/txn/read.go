@@ -27,7 +27,8 @@ type ReadResponse struct {
 	TransactionID ID
 	// Entries are in request order.
 	Entries []Item
-	// ExpiryClockLag is the time of TransactionID minus the expiry clock, in microseconds. A scan does not set it.
+	// ExpiryClockLag is the time of TransactionID minus the expiry clock, in microseconds. A scan over gRPC
+	// does not set it.
 	ExpiryClockLag int64
 }
 

@@ -24,7 +24,7 @@ class Run : public std::enable_shared_from_this<Run> {
   void StartAttempt() {
     ++attempt_count_;
     auto on_end = [self = shared_from_this()](Result result) { self->EndAttempt(std::move(result)); };
-    auto attempt = std::make_shared<internal::Attempt>(nodes_, options_, on_end);
+    auto attempt = std::make_shared<internal::Attempt>(nodes_, options_, start_time_, on_end);
     attempt->RunGuarded([&] { function_(Transaction(attempt)); });
   }
 
@@ -52,7 +52,7 @@ class Run : public std::enable_shared_from_this<Run> {
   TransactionOptions options_;
   Client::ResultCallback on_result_;
   int attempt_count_ = 0;
-  Clock::time_point first_loss_time_;
+  Clock::time_point start_time_ = Clock::now(), first_loss_time_;
 };
 
 void QueryOutcome(NodeSet& nodes, Command command, Client::ResultCallback on_result) {

@@ -1,12 +1,44 @@
 #include "transaction.h"
 
+#include <algorithm>
+
 #include "callbacks.h"
 
 namespace seqkv {
 namespace internal {
+namespace {
 
-Attempt::Attempt(std::shared_ptr<NodeSet> nodes, const TransactionOptions& options, Client::ResultCallback on_end)
-    : nodes_(std::move(nodes)), on_end_(std::move(on_end)) {
+// The reply for so many keys is below the limit of a read.
+constexpr std::size_t kKeysPerExpiryCheck = 100;
+
+// Passes result to on_end, or an error if the sequencer agrees that one of items has expired.
+void CheckExpired(const std::shared_ptr<NodeSet>& nodes, const std::shared_ptr<std::vector<Item>>& items, Result result,
+                  const Client::ResultCallback& on_end) {
+  if (items->empty()) return on_end(std::move(result));
+  std::size_t offset = items->size() - std::min(items->size(), kKeysPerExpiryCheck);
+  std::vector<std::string> keys;
+  for (std::size_t index = offset; index < items->size(); ++index) keys.push_back((*items)[index].key);
+  // A fresh read waits for the deletion of expired keys. It gets all, so that one retry is enough.
+  nodes->Call(
+      EncodeRead(keys), [nodes, items, offset, result = std::move(result), on_end](const Response& response) mutable {
+        if (response.error) return on_end({{}, response.error});
+        const std::vector<Reply>& fields = response.reply.elements;
+        for (std::size_t row = 0; offset + row < items->size(); ++row) {
+          if (fields.size() < 3 || fields[2].elements.size() <= 2 * row + 1 ||
+              fields[2].elements[2 * row + 1].number != (*items)[offset + row].version) {
+            result = {{}, Error{"SNAPSHOT_EXPIRED", "snapshot has a key that expired before the transaction", {}}};
+          }
+        }
+        items->resize(offset);
+        CheckExpired(nodes, items, std::move(result), on_end);
+      });
+}
+
+}  // namespace
+
+Attempt::Attempt(std::shared_ptr<NodeSet> nodes, const TransactionOptions& options, Clock::time_point start_time,
+                 Client::ResultCallback on_end)
+    : nodes_(std::move(nodes)), start_time_(start_time), on_end_(std::move(on_end)) {
   if (options.idempotency_key) idempotency_.Add("IDEMPOTENCY-KEY", *options.idempotency_key);
   if (options.idempotency_ttl) idempotency_.Add("IDEMPOTENCY-TTL", std::int64_t{options.idempotency_ttl->count()});
 }
@@ -17,7 +49,23 @@ Attempt::~Attempt() {
 
 void Attempt::End(Result result) {
   if (is_closed_.exchange(true)) return;
-  nodes_->GetTransport().Post([on_end = std::move(on_end_), result = std::move(result)] { on_end(result); });
+  nodes_->GetTransport().Post(
+      [nodes = nodes_, items = expired_items_, on_end = std::move(on_end_), result = std::move(result)] {
+        // The sequencer has not checked the reads, because no commit was sent.
+        bool depends_on_reads = !result.error || result.error->reason == "FUNCTION_FAILED";
+        if (result.outcome && result.outcome->status == Status::kDuplicate) depends_on_reads = false;
+        depends_on_reads ? CheckExpired(nodes, items, result, on_end) : on_end(result);
+      });
+}
+
+void Attempt::RecordExpired(const std::vector<Item>& items, std::int64_t expiry_clock) {
+  std::int64_t cutoff =
+      expiry_clock - std::chrono::duration_cast<std::chrono::microseconds>(Clock::now() - start_time_).count();
+  for (const Item& item : items) {
+    if (item.version != 0 && item.expire_time_microseconds != 0 && item.expire_time_microseconds <= cutoff) {
+      expired_items_->push_back({item.key, {}, item.version});
+    }
+  }
 }
 
 void Attempt::RunGuarded(const std::function<void()>& function) {
@@ -104,8 +152,11 @@ void Transaction::Get(std::vector<std::string> keys, std::function<void(std::vec
     sees_own_writes = sees_own_writes || attempt_->written_keys_.count(key) > 0;
     if (attempt_->read_keys_.insert(key).second) attempt_->reads_.Add("READ-KEY", key);
   }
-  auto on_fields = [keys = std::move(keys), on_items = std::move(on_items)](std::vector<Reply>& fields) mutable {
-    on_items(internal::DecodeItems(std::move(keys), fields));
+  auto on_fields = [attempt = attempt_.get(), keys = std::move(keys),
+                    on_items = std::move(on_items)](std::vector<Reply>& fields) mutable {
+    std::vector<Item> items = internal::DecodeItems(std::move(keys), fields);
+    if (fields.size() > 4) attempt->RecordExpired(items, fields[4].number);
+    on_items(std::move(items));
   };
   attempt_->Read(std::move(command), sees_own_writes, std::move(on_fields));
 }
@@ -114,6 +165,7 @@ void Transaction::Scan(const ScanOptions& options, std::function<void(Page)> on_
   if (!attempt_->CheckUsable()) return;
   auto on_fields = [attempt = attempt_.get(), on_page = std::move(on_page)](std::vector<Reply>& fields) {
     Page page = internal::DecodePage(fields);
+    if (fields.size() > 7) attempt->RecordExpired(page.items, fields[7].number);
     attempt->reads_.Add("READ-RANGE", page.covered.start, page.covered.end);
     on_page(std::move(page));
   };

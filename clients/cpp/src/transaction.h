@@ -10,8 +10,9 @@ namespace seqkv::internal {
 
 class Attempt : public std::enable_shared_from_this<Attempt> {
  public:
-  // on_end gets an outcome or an error, once, on the transport's thread.
-  Attempt(std::shared_ptr<NodeSet> nodes, const TransactionOptions& options, Client::ResultCallback on_end);
+  // on_end gets an outcome or an error, once, on the transport's thread. start_time precedes the first attempt.
+  Attempt(std::shared_ptr<NodeSet> nodes, const TransactionOptions& options, Clock::time_point start_time,
+          Client::ResultCallback on_end);
   ~Attempt();
 
   // Runs the caller's code. An exception ends the attempt.
@@ -24,6 +25,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   bool CheckUsable();
   void End(Result result);
   void Read(Command command, bool sees_own_writes, std::function<void(std::vector<Reply>&)> on_fields);
+  // Records the items that expired before start_time_. With a later cutoff, retries might not end.
+  void RecordExpired(const std::vector<Item>& items, std::int64_t expiry_clock);
   void Commit();
   Command BuildCommit() const;
   void SendCommit();
@@ -31,6 +34,9 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   void ResolveOutcome(Command command, bool is_resend);
 
   std::shared_ptr<NodeSet> nodes_;
+  Clock::time_point start_time_;
+  // Only the transport's thread uses the items, which have no values.
+  std::shared_ptr<std::vector<Item>> expired_items_ = std::make_shared<std::vector<Item>>();
   Client::ResultCallback on_end_;
   // is_closed_ is set by the first call that ends the attempt or starts its commit.
   std::atomic<bool> is_reading_ = false, is_closed_ = false;

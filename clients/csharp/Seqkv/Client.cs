@@ -55,10 +55,11 @@ namespace Seqkv
             CancellationToken cancellation = default)
         {
             options ??= new TransactionOptions();
+            long startTimestamp = Stopwatch.GetTimestamp();
             Stopwatch? sinceFirstLoss = null;
             for (int attempt = 1; ; attempt++)
             {
-                var transaction = new Transaction(nodes, options, cancellation);
+                var transaction = new Transaction(nodes, options, startTimestamp, cancellation);
                 (Outcome? outcome, SeqkvException? error) = await transaction.RunAsync(function);
                 if (outcome?.Status is Status.Committed or Status.Duplicate) return outcome;
                 error ??= new OutcomeException(outcome!);

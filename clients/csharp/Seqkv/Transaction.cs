@@ -1,6 +1,7 @@
 #nullable enable
 using System;
 using System.Collections.Generic;
+using System.Diagnostics;
 using System.Threading;
 using System.Threading.Tasks;
 
@@ -13,7 +14,13 @@ namespace Seqkv
     /// </summary>
     public sealed class Transaction
     {
+        // The reply for so many keys is below the limit of a read.
+        private const int KeysPerExpiryCheck = 100;
+
         private readonly NodeSet nodes;
+        // It precedes the first attempt.
+        private readonly long startTimestamp;
+        private List<(Bytes Key, long Version)>? expiredKeys;
         private readonly CancellationToken cancellation;
         private readonly Command idempotency = new(), reads = new(), conditions = new(), mutations = new();
         private readonly HashSet<Bytes> readKeys = new(), writtenKeys = new();
@@ -23,9 +30,10 @@ namespace Seqkv
         private volatile bool hasReturned;
         private SeqkvException? readError;
 
-        internal Transaction(NodeSet nodes, TransactionOptions options, CancellationToken cancellation)
+        internal Transaction(
+            NodeSet nodes, TransactionOptions options, long startTimestamp, CancellationToken cancellation)
         {
-            (this.nodes, this.cancellation) = (nodes, cancellation);
+            (this.nodes, this.startTimestamp, this.cancellation) = (nodes, startTimestamp, cancellation);
             if (options.IdempotencyKey is Bytes key) idempotency.Add("IDEMPOTENCY-KEY").Add(key);
             if (options.IdempotencyTtl is TimeSpan ttl) idempotency.Add("IDEMPOTENCY-TTL").Add(GetMilliseconds(ttl));
         }
@@ -52,7 +60,10 @@ namespace Seqkv
                 if (readKeys.Add(key.Memory.ToArray())) reads.Add("READ-KEY").Add(key);
             }
             bool seesOwnWrites = deletesRange || (writtenKeys.Count > 0 && writtenKeys.Overlaps(keys));
-            return Item.DecodeItems(keys, await ReadAsync(command, seesOwnWrites).ConfigureAwait(false));
+            Reply reply = await ReadAsync(command, seesOwnWrites).ConfigureAwait(false);
+            Item[] items = Item.DecodeItems(keys, reply);
+            if (reply.Elements.Length > 4) RecordExpired(items, reply[4].Number);
+            return items;
         }
 
         /// <summary>
@@ -61,7 +72,9 @@ namespace Seqkv
         public async Task<Page> ScanAsync(ScanOptions options)
         {
             ThrowIfReturned();
-            var page = new Page(await ReadAsync(options.BuildCommand(), seesOwnWrites: true).ConfigureAwait(false));
+            Reply reply = await ReadAsync(options.BuildCommand(), seesOwnWrites: true).ConfigureAwait(false);
+            var page = new Page(reply);
+            if (reply.Elements.Length > 7) RecordExpired(page.Items, reply[7].Number);
             using WriteScope scope = BeginWrite();
             reads.Add("READ-RANGE").Add(page.CoveredStart).Add(page.CoveredEnd);
             return page;
@@ -177,6 +190,45 @@ namespace Seqkv
         }
 
         /// <summary>
+        /// Records the items that expired before the first attempt. With a later cutoff, retries might not end.
+        /// </summary>
+        private void RecordExpired(IReadOnlyList<Item> items, long expiryClock)
+        {
+            long cutoff = expiryClock - (long)(1e6 * (Stopwatch.GetTimestamp() - startTimestamp) / Stopwatch.Frequency);
+            using WriteScope scope = BeginWrite();
+            foreach (Item item in items)
+            {
+                long deadline = item.ExpireTimeMicroseconds;
+                if (item.Version == 0 || deadline == 0 || deadline > cutoff) continue;
+                (expiredKeys ??= new()).Add((item.Key.Memory.ToArray(), item.Version));
+            }
+        }
+
+        /// <summary>
+        /// Fails an attempt that sends no commit if the sequencer agrees that a recorded key has expired.
+        /// </summary>
+        private async Task<SeqkvException?> CheckExpiredAsync()
+        {
+            lock (writeLock) hasReturned = true;
+            bool hasChanged = false;
+            for (int offset = 0; offset < expiredKeys?.Count; offset += KeysPerExpiryCheck)
+            {
+                int count = Math.Min(KeysPerExpiryCheck, expiredKeys.Count - offset);
+                // A fresh read waits for the deletion of expired keys. It gets all, so that one retry is enough.
+                var command = new Command().Add("SEQKV.READ").Add(count);
+                for (int index = 0; index < count; index++) command.Add(expiredKeys[offset + index].Key);
+                Response response = await nodes.CallAsync(command, cancellation).ConfigureAwait(false);
+                if (response.Error != null) return response.Error;
+                for (int index = 0; index < count; index++)
+                {
+                    hasChanged |= response.Reply[2][2 * index + 1].Number != expiredKeys[offset + index].Version;
+                }
+            }
+            const string message = "snapshot has a key that expired before the transaction";
+            return hasChanged ? new SeqkvException("SNAPSHOT_EXPIRED", message) : null;
+        }
+
+        /// <summary>
         /// Runs function and commits. It returns an outcome, or the error of a read, which takes precedence over
         /// what function did about it.
         /// </summary>
@@ -191,9 +243,19 @@ namespace Seqkv
             {
                 return ((readError as OutcomeException)?.Outcome, readError);
             }
+            catch (Exception) when (expiredKeys != null && !cancellation.IsCancellationRequested)
+            {
+                if (await CheckExpiredAsync().ConfigureAwait(false) is SeqkvException error) return (null, error);
+                throw;
+            }
             finally
             {
                 lock (writeLock) hasReturned = true;
+            }
+            if (expiredKeys != null && idempotency.IsEmpty && conditions.IsEmpty && mutations.IsEmpty &&
+                await CheckExpiredAsync().ConfigureAwait(false) is SeqkvException expiryError)
+            {
+                return (null, expiryError);
             }
             return (await CommitAsync().ConfigureAwait(false), null);
         }

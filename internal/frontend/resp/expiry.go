@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -165,20 +166,40 @@ func (p *statementParser) takeTTL() time.Duration {
 	return time.Duration(milliseconds) * time.Millisecond
 }
 
-// countDeadlineElements returns the number of elements that writeDeadlines appends to a reply.
-func countDeadlineElements(items []txn.Item) int {
-	if slices.ContainsFunc(items, func(item txn.Item) bool { return item.ExpireTime != 0 }) {
-		return 1
+// getExpiryCutoff returns a lower bound of the expiry clock at the end of the read, or 0 unless a stored row of
+// response has a deadline at or before that. The transaction's own writes have version 0.
+func getExpiryCutoff(response *txn.ReadResponse) int64 {
+	cutoff := response.GetExpiryClock() - clustertime.MaxError.Microseconds()
+	if slices.ContainsFunc(response.Entries, func(item txn.Item) bool {
+		return item.Version != 0 && item.ExpireTime != 0 && item.ExpireTime <= cutoff
+	}) {
+		return cutoff
 	}
 	return 0
 }
 
-// writeDeadlines writes an array of the deadlines of items, unless none has one.
-func (e *encoder) writeDeadlines(items []txn.Item) {
-	if countDeadlineElements(items) > 0 {
-		e.writeArrayHeader(len(items))
-		for index := range items {
-			e.writeInteger(items[index].ExpireTime)
-		}
+// countDeadlineElements returns the number of elements that writeDeadlines appends to a reply.
+func countDeadlineElements(response *txn.ReadResponse) int {
+	if !slices.ContainsFunc(response.Entries, func(item txn.Item) bool { return item.ExpireTime != 0 }) {
+		return 0
+	}
+	if getExpiryCutoff(response) == 0 {
+		return 1
+	}
+	return 2
+}
+
+// writeDeadlines writes an array of the deadlines of the rows, unless none has one, and the result of
+// getExpiryCutoff, unless that is 0.
+func (e *encoder) writeDeadlines(response *txn.ReadResponse) {
+	if countDeadlineElements(response) == 0 {
+		return
+	}
+	e.writeArrayHeader(len(response.Entries))
+	for index := range response.Entries {
+		e.writeInteger(response.Entries[index].ExpireTime)
+	}
+	if cutoff := getExpiryCutoff(response); cutoff != 0 {
+		e.writeInteger(cutoff)
 	}
 }

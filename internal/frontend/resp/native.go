@@ -97,7 +97,7 @@ func serveNativeRead(ctx context.Context, session *frontend.Session, arguments [
 	if err := reply.reserveItems(response.Entries); err != nil {
 		return err
 	}
-	reply.writeArrayHeader(3 + countDeadlineElements(response.Entries))
+	reply.writeArrayHeader(3 + countDeadlineElements(response))
 	reply.writeVersion(response.ReadVersion)
 	reply.writeID(response.TransactionID)
 	reply.writeArrayHeader(2 * len(response.Entries))
@@ -106,7 +106,7 @@ func serveNativeRead(ctx context.Context, session *frontend.Session, arguments [
 		reply.writeOptionalBulk(item.Value, item.Exists)
 		reply.writeVersion(item.Version)
 	}
-	reply.writeDeadlines(response.Entries)
+	reply.writeDeadlines(response)
 	return nil
 }
 
@@ -184,7 +184,7 @@ func serveNativeScan(ctx context.Context, session *frontend.Session, arguments [
 	if err := reply.reserveItems(page.Entries); err != nil {
 		return err
 	}
-	reply.writeArrayHeader(6 + countDeadlineElements(page.Entries))
+	reply.writeArrayHeader(6 + countDeadlineElements(&page.ReadResponse))
 	reply.writeVersion(page.ReadVersion)
 	reply.writeID(page.TransactionID)
 	reply.writeArrayHeader(3 * len(page.Entries))
@@ -197,7 +197,7 @@ func serveNativeScan(ctx context.Context, session *frontend.Session, arguments [
 	reply.writeOptionalBulk(page.ContinueKey, page.More)
 	reply.writeBulk(page.Covered.Start)
 	reply.writeBulk(page.Covered.End)
-	reply.writeDeadlines(page.Entries)
+	reply.writeDeadlines(&page.ReadResponse)
 	return nil
 }
 

@@ -63,9 +63,9 @@ class Client:
         `function` must have finished when it returns, so it cannot be an `async def` or a generator.
         After any `Exception` but `OutcomeUnknownError`, nothing was written.
         """
-        deadline = None
+        start_time, deadline = time.monotonic(), None
         for attempt in itertools.count(1):
-            result = Transaction(self._nodes, idempotency_key, idempotency_ttl)._run(function)
+            result = Transaction(self._nodes, idempotency_key, idempotency_ttl, start_time)._run(function)
             if isinstance(result, Outcome) and result.status in (Status.COMMITTED, Status.DUPLICATE):
                 return result
             error = OutcomeError(result) if isinstance(result, Outcome) else result

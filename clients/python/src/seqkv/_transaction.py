@@ -1,6 +1,7 @@
 """One attempt of a transaction."""
 
 import threading
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
 from concurrent.futures import Future
 from typing import Any
@@ -9,6 +10,9 @@ from ._connection import Argument, encode_argument
 from ._nodes import NodeSet, RefusedError, UnansweredError
 from ._reads import decode_items, decode_page, encode_keys, encode_scan
 from ._types import Error, Item, Outcome, OutcomeError, OutcomeUnknownError, Page, Status, decode_outcome
+
+# The reply for so many keys is below the limit of a read.
+KEYS_PER_EXPIRY_CHECK = 100
 
 
 def convert_to_milliseconds(seconds: float) -> int:
@@ -34,12 +38,17 @@ class Transaction:
     only until the transaction function returns.
     """
 
-    def __init__(self, nodes: NodeSet, idempotency_key: bytes | str | None, idempotency_ttl: float | None) -> None:
+    def __init__(
+        self, nodes: NodeSet, idempotency_key: bytes | str | None, idempotency_ttl: float | None, start_time: float
+    ) -> None:
         self.id: str | None = None
         """The ID under which this attempt commits. The first read sets it."""
         self.read_version: int | None = None
         """The version of the snapshot. The first read sets it."""
         self._nodes = nodes
+        # It precedes the first attempt.
+        self._start_time = start_time
+        self._expired_versions: dict[bytes, int] = {}
         self._idempotency: list[Argument] = [] if idempotency_key is None else ["IDEMPOTENCY-KEY", idempotency_key]
         if idempotency_ttl is not None:
             self._idempotency += ("IDEMPOTENCY-TTL", convert_to_milliseconds(idempotency_ttl))
@@ -66,7 +75,10 @@ class Transaction:
         sees_own_writes = self._deletes_range or not self._written_keys.isdisjoint(encoded_keys)
         reply = self._read(["SEQKV.READ", len(encoded_keys), *encoded_keys], sees_own_writes)
         self._read_keys.update(dict.fromkeys(encoded_keys))
-        return decode_items(encoded_keys, reply)
+        items = decode_items(encoded_keys, reply)
+        if len(reply) > 4:
+            self._record_expired(items, reply[4])
+        return items
 
     def scan(
         self,
@@ -81,7 +93,10 @@ class Transaction:
 
         The transaction conflicts if another one first writes into the range that the page covered.
         """
-        page = decode_page(self._read(encode_scan(prefix, start, end, limit, reverse), sees_own_writes=True))
+        reply = self._read(encode_scan(prefix, start, end, limit, reverse), sees_own_writes=True)
+        page = decode_page(reply)
+        if len(reply) > 7:
+            self._record_expired(page.items, reply[7])
         self._read_ranges += ("READ-RANGE", page.covered_start, page.covered_end)
         return page
 
@@ -182,6 +197,25 @@ class Transaction:
             self._read_lock.release()
         return reply
 
+    def _record_expired(self, items: list[Item], expiry_clock: int) -> None:
+        """Records the items that expired before the first attempt. With a later cutoff, retries might not end."""
+        cutoff = expiry_clock - round((time.monotonic() - self._start_time) * 1e6)
+        for item in items:
+            if item.version and 0 < item.expire_time_microseconds <= cutoff:
+                self._expired_versions[item.key] = item.version
+
+    def _check_expired(self) -> None:
+        """Fails an attempt that sends no commit if the sequencer agrees that a recorded key has expired."""
+        recorded = list(self._expired_versions.items())
+        try:
+            for offset in range(0, len(recorded), KEYS_PER_EXPIRY_CHECK):
+                chunk = dict(recorded[offset : offset + KEYS_PER_EXPIRY_CHECK])
+                # A fresh read waits for the deletion of expired keys. It gets all, so that one retry is enough.
+                if self._nodes.call(["SEQKV.READ", len(chunk), *chunk])[2][1::2] != list(chunk.values()):
+                    self._error = Error("SNAPSHOT_EXPIRED", "snapshot has a key that expired before the transaction")
+        except Error as error:
+            self._error = error
+
     def _run(self, function: Callable[["Transaction"], object]) -> Outcome | Error:
         """Runs `function` and commits. A failed read takes precedence over what `function` did about it."""
         try:
@@ -190,12 +224,16 @@ class Transaction:
                 raise RuntimeError("transaction function returned while another thread was reading")
         except Exception:
             if self._error is None:
+                self._check_expired()
+            if self._error is None:
                 raise
         finally:
             with self._write_lock:
                 self._has_returned = True
         if isinstance(self._error, OutcomeError):
             return self._error.outcome
+        if self._error is None and not (self._idempotency or self._conditions or self._mutations):
+            self._check_expired()
         return self._error or self._commit()
 
     def _commit(self) -> Outcome:
