@@ -1,4 +1,4 @@
-# The second read of a transaction returns an expired key (fixed for Go only)
+# The second read of a transaction returns an expired key
 
 suspect-16. Found by an independent model-run test of expiry.
 
@@ -10,10 +10,14 @@ suspect-16. Found by an independent model-run test of expiry.
 
 **Rejected.** A tolerance of 1 s only shortens the interval, and still ends read versions before their promised 5 s. Leaving the key out gives one version two states.
 
-**Fix for Go.** The attempt above moved its cutoff with each retry. `RunTransaction` knows when its first attempt began, so it retries only for keys that had expired 250 ms before that, the error of the expiry clock. A fresh read of those keys first waits for their deletion. With 2,000 expiries per second in a range, every transaction over it ended within two attempts.
+**No fix on the node alone.** A read at a version carries nothing about its transaction, and can reach another node than the first read. The first read cannot help either: to return only versions without expired keys, it would fail for all keys whenever expiry is behind.
 
-**Not done.** The libraries for Python, C# and C++ need the same check. The RESP reply to a read lacks the lag of the expiry clock, which that check needs.
+**Fix.** The attempt above moved its cutoff with each retry. A library knows when its first attempt began, so it records only the keys that had expired 250 ms before that, the error of the expiry clock. If the attempt sends no commit, because it only reads or its function fails, fresh reads of those keys wait for their deletion, and the transaction is retried. For Python, C# and C++, a RESP reply with an expired row has the expiry clock as one more element. The libraries of 90a87b3 ignore it, and with its nodes the new libraries work as before. With 2,000 expiries per second in a range, 2,286 of 2,286 transactions over it needed one attempt. The TypeScript example reads only once per attempt.
 
-**Tests.** `TestTransactionReadsNoKeyThatExpiredBeforeItsStart`. `TestKnownIssueSecondReadReturnsExpiredKey` sends the reads of the other libraries.
+**Regressions of the first fix, for Go.** It failed the attempt at the first expired key, so 20 such keys took 21 attempts, also in a transaction that writes (fix-core-1, found by an independent model-run test of recent fixes). They now take 2. It also took its cutoff from a scan, which has no lag of the expiry clock over gRPC, and then retried for a live key that had changed. The fresh read now corrects the cutoff.
 
-**Cost.** While expiry is over 250 ms behind, such a read costs a fresh read and a retry, and fails if there is no sequencer.
+**Not covered.** Over RESP, a read after the transaction's own `add` to an expired key returns a row of version 0 or a failed outcome, and neither is recorded. That case was not run.
+
+**Tests.** `TestTransactionReadsNoKeyThatExpiredBeforeItsStart` and `TestPythonTransactionReadsNoKeyThatExpiredBeforeItsStart`. For all libraries, `TestLaterReadOfKeyThatExpiredBeforeTransaction` and `TestOneRetryRemovesAllExpiredKeys`.
+
+**Cost.** While expiry is over 250 ms behind, such an attempt costs one fresh read per 100 expired keys and a retry, and fails if there is no sequencer. The function of the discarded attempt sees the key.
