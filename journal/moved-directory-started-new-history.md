@@ -12,4 +12,6 @@
 
 **Test.** `TestForcedRecoveryFromMovedDirectoryContinuesHistory`. The original case also continues at version 51 with a store of `90a87b3`, and after a rollback to it.
 
-**Cost.** One flag, one field of the report, and one request that only this release is sent. The command of an earlier release still takes every copy for old.
+**Cost.** One flag, one field of the report, and fields of the request and of probes that earlier releases ignore. Their command cannot complete a recovery that depends on a copy.
+
+The first version of this fix [could ignore the flag](copy-decision-ignored.md).

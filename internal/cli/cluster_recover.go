@@ -36,10 +36,7 @@ exits with 7.`,
 			// This can lose commits, so the stores must be named.
 			operator, err := c.app.newOperator(c.addresses)
 			if err == nil {
-				err = resolveCopies(command.Context(), operator, copyState)
-			}
-			if err == nil {
-				err = operator.ForceRecovery(command.Context())
+				err = forceRecovery(command.Context(), operator, copyState)
 			}
 			if err == nil {
 				err = c.waitForCommit(command.Context(), operator)
@@ -55,21 +52,23 @@ exits with 7.`,
 	return command
 }
 
-// resolveCopies applies copyState, the value of --copied-directories. No store can tell a moved directory from an old
+// forceRecovery applies copyState, the value of --copied-directories. No store can tell a moved directory from an old
 // copy, and a wrong guess either uses versions again or starts a new history without a loss.
-func resolveCopies(ctx context.Context, operator *bundled.Operator, copyState string) error {
+func forceRecovery(ctx context.Context, operator *bundled.Operator, copyState string) error {
 	switch copyState {
-	case "old":
-		return nil
-	case "current":
-		return operator.ConfirmCopies(ctx, operator.FindUnconfirmedCopies(ctx))
+	case "current", "old":
+		return operator.ForceRecovery(ctx, new(copyState == "current"))
 	case "":
-		if addresses := operator.FindUnconfirmedCopies(ctx); len(addresses) > 0 {
+		// The commit log would refuse too, but only after the queue partitions have been forced.
+		if addresses, err := operator.FindUnconfirmedCopies(ctx); err != nil {
+			return err
+		} else if len(addresses) > 0 {
 			return txn.ErrUnavailable.Withf("nothing has changed: the data directories of the stores at %q are copies. "+
-				"If each was copied after its store had last run, add --copied-directories current, and nothing is lost. "+
+				"If none of these stores has run on another directory since the copy was taken, add "+
+				"--copied-directories current, and nothing is lost. "+
 				"Otherwise add --copied-directories old, which starts a new history", addresses)
 		}
-		return nil
+		return operator.ForceRecovery(ctx, nil)
 	default:
 		return newUsageError("--copied-directories is %q, expected current or old", copyState)
 	}

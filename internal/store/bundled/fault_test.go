@@ -402,7 +402,7 @@ func TestRecoveryOverride(t *testing.T) {
 		return nil
 	})
 	require.NotNil(t, c.processes[0].Read(c.newContext(), []*pb.ReadRequest{{}})[0].Error)
-	require.NoError(t, admin.NewOperator(&wire.Endpoint{}, c.addresses[:2]).ForceRecovery(c.newContext()))
+	require.NoError(t, admin.NewOperator(&wire.Endpoint{}, c.addresses[:2]).ForceRecovery(c.newContext(), nil))
 	w.applyBatches(2)
 	c.waitUntil(c.processes[0].checkServing)
 	c.waitUntil(c.processes[1].checkServing)

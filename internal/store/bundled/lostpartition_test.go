@@ -49,7 +49,7 @@ func TestForcedRecoveryReplacesQueuePartitionThatLostEntries(t *testing.T) {
 	c.waitForRole(emptied, 1, consensus.RoleRecovering)
 
 	operator := admin.NewOperator(&wire.Endpoint{}, []string{emptied.config.Address, survivor.config.Address})
-	require.NoError(t, operator.ForceRecovery(c.newContext()))
+	require.NoError(t, operator.ForceRecovery(c.newContext(), nil))
 	layout := survivor.cluster.GetTopology()
 	require.Equal(t, w.State.Cursors[1], layout.Partitions[1].GetEndPosition())
 	require.Equal(t, 2, topology.CountOpenPartitions(layout))

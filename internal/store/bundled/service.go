@@ -1,6 +1,7 @@
 package bundled
 
 import (
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -50,13 +51,7 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 			}
 			conn.Reply(frame, b.cluster.GetView().Describe(), nil)
 		case transport.TypeRecover:
-			if err = conn.AuthorizeAction("cluster recover"); err == nil {
-				conn.Reply(frame, nil, b.replicas.ForceRecovery(b.ctx))
-			}
-		case transport.TypeConfirmCopy:
-			if err = conn.AuthorizeAction("cluster recover"); err == nil {
-				conn.Reply(frame, nil, b.replicas.ConfirmCopy())
-			}
+			err = b.serveRecover(conn, frame)
 		default:
 			err = conn.ReportMalformed(frame, txn.ErrMalformed.Withf("unknown frame type"))
 		}
@@ -65,4 +60,16 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 			conn.Reply(frame, nil, err)
 		}
 	}
+}
+
+func (b *Backend) serveRecover(conn *wire.Conn, frame wire.Frame) error {
+	var request clusterpb.RecoverRequest
+	if err := conn.Parse(frame, &request); err != nil {
+		return err
+	}
+	if err := conn.AuthorizeAction("cluster recover"); err != nil {
+		return err
+	}
+	conn.Reply(frame, nil, b.replicas.ForceRecovery(b.ctx, &request))
+	return nil
 }

@@ -163,37 +163,31 @@ func (o *Operator) CheckStop(ctx context.Context, name string) error {
 	}
 }
 
-// FindUnconfirmedCopies returns the operator's addresses whose process reports ReplicaReport.IsUnconfirmedCopy. It skips
-// those that do not answer.
-func (o *Operator) FindUnconfirmedCopies(ctx context.Context) []string {
-	return slices.DeleteFunc(slices.Clone(o.addresses), func(address string) bool {
+// FindUnconfirmedCopies returns the operator's addresses whose process reports ReplicaReport.IsUnconfirmedCopy. It
+// returns an error if one does not answer.
+func (o *Operator) FindUnconfirmedCopies(ctx context.Context) (addresses []string, err error) {
+	for _, address := range o.addresses {
 		var description clusterpb.Description
 		err := NewOperator(o.endpoint, []string{address}).call(ctx, timing.CallTimeout, transport.TypeDescribe, nil,
 			&description)
-		return err != nil || len(description.Reports) == 0 ||
-			!topology.FindReplicaReport(description.Reports[0], 0).GetIsUnconfirmedCopy()
-	})
-}
-
-// ConfirmCopies tells the processes at addresses that their copied data directories are current.
-func (o *Operator) ConfirmCopies(ctx context.Context, addresses []string) error {
-	for _, address := range addresses {
-		err := NewOperator(o.endpoint, []string{address}).call(ctx, changeTimeout, transport.TypeConfirmCopy, nil, nil)
 		if err != nil {
-			return err
+			return nil, err
+		} else if len(description.Reports) > 0 &&
+			topology.FindReplicaReport(description.Reports[0], 0).GetIsUnconfirmedCopy() {
+			addresses = append(addresses, address)
 		}
 	}
-	return nil
+	return addresses, nil
 }
 
 // ForceRecovery makes the recovering replicas of every process at the operator's addresses stop
-// waiting for peers that do not answer.
-func (o *Operator) ForceRecovery(ctx context.Context) error {
+// waiting for peers that do not answer. areCopiesCurrent is the field of clusterpb.RecoverRequest.
+func (o *Operator) ForceRecovery(ctx context.Context, areCopiesCurrent *bool) error {
 	results := make(chan error, len(o.addresses))
 	for _, address := range o.addresses {
 		go func() {
 			results <- NewOperator(o.endpoint, []string{address}).call(ctx, changeTimeout,
-				transport.TypeRecover, nil, nil)
+				transport.TypeRecover, &clusterpb.RecoverRequest{AreCopiesCurrent: areCopiesCurrent}, nil)
 		}()
 	}
 	var err error

@@ -3079,6 +3079,53 @@ func (x *InitResult) GetIsNew() bool {
 	return false
 }
 
+// RecoverRequest forces a recovery.
+type RecoverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whether copied data directories count as intact. If it is unset, the commit log does not recover if that decides
+	// whether a new history starts.
+	AreCopiesCurrent *bool `protobuf:"varint,1,opt,name=are_copies_current,json=areCopiesCurrent,proto3,oneof" json:"are_copies_current,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RecoverRequest) Reset() {
+	*x = RecoverRequest{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverRequest) ProtoMessage() {}
+
+func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
+func (*RecoverRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *RecoverRequest) GetAreCopiesCurrent() bool {
+	if x != nil && x.AreCopiesCurrent != nil {
+		return *x.AreCopiesCurrent
+	}
+	return false
+}
+
 // ChangeRequest changes the topology. Its parts are applied together, in field order.
 type ChangeRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -3099,7 +3146,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3111,7 +3158,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3124,7 +3171,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ChangeRequest) GetAddAddresses() []string {
@@ -3196,7 +3243,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[36]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3255,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[36]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3268,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Description) GetTopology() *Topology {
@@ -3510,7 +3557,10 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tis_manual\x18\x06 \x01(\bR\bisManual\"#\n" +
 	"\n" +
 	"InitResult\x12\x15\n" +
-	"\x06is_new\x18\x01 \x01(\bR\x05isNew\"\xd1\x02\n" +
+	"\x06is_new\x18\x01 \x01(\bR\x05isNew\"Z\n" +
+	"\x0eRecoverRequest\x121\n" +
+	"\x12are_copies_current\x18\x01 \x01(\bH\x00R\x10areCopiesCurrent\x88\x01\x01B\x15\n" +
+	"\x13_are_copies_current\"\xd1\x02\n" +
 	"\rChangeRequest\x12#\n" +
 	"\radd_addresses\x18\x01 \x03(\tR\faddAddresses\x12!\n" +
 	"\fremove_names\x18\x02 \x03(\tR\vremoveNames\x12\x1d\n" +
@@ -3545,7 +3595,7 @@ func file_seqkv_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(Readiness)(0),          // 0: seqkv.cluster.v1.Readiness
 	(StreamRequest_Kind)(0), // 1: seqkv.cluster.v1.StreamRequest.Kind
@@ -3585,15 +3635,16 @@ var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(*PinnedExtents)(nil),   // 35: seqkv.cluster.v1.PinnedExtents
 	(*InitRequest)(nil),     // 36: seqkv.cluster.v1.InitRequest
 	(*InitResult)(nil),      // 37: seqkv.cluster.v1.InitResult
-	(*ChangeRequest)(nil),   // 38: seqkv.cluster.v1.ChangeRequest
-	(*Description)(nil),     // 39: seqkv.cluster.v1.Description
-	(*pb.State)(nil),        // 40: seqkv.wire.v1.State
-	(*pb.Span)(nil),         // 41: seqkv.wire.v1.Span
-	(*pb.Guard)(nil),        // 42: seqkv.wire.v1.Guard
-	(*pb.Error)(nil),        // 43: seqkv.wire.v1.Error
-	(*pb.ReadRequest)(nil),  // 44: seqkv.wire.v1.ReadRequest
-	(*pb.Row)(nil),          // 45: seqkv.wire.v1.Row
-	(*pb.ReadResult)(nil),   // 46: seqkv.wire.v1.ReadResult
+	(*RecoverRequest)(nil),  // 38: seqkv.cluster.v1.RecoverRequest
+	(*ChangeRequest)(nil),   // 39: seqkv.cluster.v1.ChangeRequest
+	(*Description)(nil),     // 40: seqkv.cluster.v1.Description
+	(*pb.State)(nil),        // 41: seqkv.wire.v1.State
+	(*pb.Span)(nil),         // 42: seqkv.wire.v1.Span
+	(*pb.Guard)(nil),        // 43: seqkv.wire.v1.Guard
+	(*pb.Error)(nil),        // 44: seqkv.wire.v1.Error
+	(*pb.ReadRequest)(nil),  // 45: seqkv.wire.v1.ReadRequest
+	(*pb.Row)(nil),          // 46: seqkv.wire.v1.Row
+	(*pb.ReadResult)(nil),   // 47: seqkv.wire.v1.ReadResult
 }
 var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: seqkv.cluster.v1.Partition.placement:type_name -> seqkv.cluster.v1.Placement
@@ -3603,7 +3654,7 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	5,  // 4: seqkv.cluster.v1.Topology.partitions:type_name -> seqkv.cluster.v1.Partition
 	7,  // 5: seqkv.cluster.v1.Topology.shards:type_name -> seqkv.cluster.v1.Shard
 	8,  // 6: seqkv.cluster.v1.Identity.topology:type_name -> seqkv.cluster.v1.Topology
-	40, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
+	41, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
 	8,  // 8: seqkv.cluster.v1.Snapshot.topology:type_name -> seqkv.cluster.v1.Topology
 	6,  // 9: seqkv.cluster.v1.Holdings.extents:type_name -> seqkv.cluster.v1.Extent
 	6,  // 10: seqkv.cluster.v1.Holdings.damaged_extents:type_name -> seqkv.cluster.v1.Extent
@@ -3614,12 +3665,12 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	14, // 15: seqkv.cluster.v1.PartialCopy.skipped:type_name -> seqkv.cluster.v1.Loss
 	13, // 16: seqkv.cluster.v1.Loss.rows:type_name -> seqkv.cluster.v1.KeyRange
 	13, // 17: seqkv.cluster.v1.Loss.outcomes:type_name -> seqkv.cluster.v1.KeyRange
-	41, // 18: seqkv.cluster.v1.ReplicaReport.decided_spans:type_name -> seqkv.wire.v1.Span
-	42, // 19: seqkv.cluster.v1.ReplicaReport.observed_record:type_name -> seqkv.wire.v1.Guard
+	42, // 18: seqkv.cluster.v1.ReplicaReport.decided_spans:type_name -> seqkv.wire.v1.Span
+	43, // 19: seqkv.cluster.v1.ReplicaReport.observed_record:type_name -> seqkv.wire.v1.Guard
 	6,  // 20: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
 	6,  // 21: seqkv.cluster.v1.StoredPosition.extents:type_name -> seqkv.cluster.v1.Extent
 	8,  // 22: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
-	40, // 23: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
+	41, // 23: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
 	15, // 24: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
 	6,  // 25: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
 	16, // 26: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
@@ -3630,14 +3681,14 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	6,  // 31: seqkv.cluster.v1.ReplayReport.extent:type_name -> seqkv.cluster.v1.Extent
 	13, // 32: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
 	21, // 33: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
-	43, // 34: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
-	40, // 35: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
+	44, // 34: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
+	41, // 35: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
 	25, // 36: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
 	27, // 37: seqkv.cluster.v1.Vote.filters:type_name -> seqkv.cluster.v1.BatchFilter
-	44, // 38: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
+	45, // 38: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
 	30, // 39: seqkv.cluster.v1.SharedRanges.ranges:type_name -> seqkv.cluster.v1.SharedRange
-	45, // 40: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
-	46, // 41: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
+	46, // 40: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
+	47, // 41: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
 	1,  // 42: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
 	6,  // 43: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
 	2,  // 44: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
@@ -3665,13 +3716,14 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[16].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[31].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[35].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_cluster_v1_cluster_proto_rawDesc), len(file_seqkv_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,30 +26,34 @@ func IsLossyBetween(earlierTerm, laterTerm uint64) bool {
 	return laterTerm/lossyTermIncrement > earlierTerm/lossyTermIncrement
 }
 
-// ConfirmCopy records the operator's statement that the files of Config.IsCopy are current.
-func (l *Log) ConfirmCopy() error {
-	return l.call(func(r *replica) error {
-		r.isIncomplete, r.isCopy = r.isIncomplete && !r.isCopy, false
-		return nil
-	})
+// SetCopiesCurrent says for the following ForceRecovery whether the logs of the members with Config.IsCopy count as
+// intact. With nil, the replica does not recover while that decides whether entries can be lost.
+func (l *Log) SetCopiesCurrent(areCurrent *bool) {
+	l.update(func(r *replica) { r.areCopiesCurrent = areCurrent })
 }
 
 // isUnconfirmedCopy returns Status.IsUnconfirmedCopy. Until a quorum has answered, any copy may be decisive.
 func (r *replica) isUnconfirmedCopy() bool {
-	return r.isCopy && r.recovery.local != nil && r.canLoseEntries(true) &&
-		(r.recovery.getCoverage() == coverageNone || !r.canLoseEntries(false))
+	return r.isCopy && r.recovery.local != nil && r.canLoseEntries(false) &&
+		(r.recovery.getCoverage() == coverageNone || !r.canLoseEntries(true))
 }
 
-// canLoseEntries reports whether the voters that are silent, or have an empty or damaged log, are a quorum. A log that
-// may be intact, such as a copy, counts only with includesDoubtful.
-func (r *replica) canLoseEntries(includesDoubtful bool) bool {
+// needsCopyDecision reports whether the result of a forced recovery depends on areCopiesCurrent, which is nil.
+func (r *replica) needsCopyDecision() bool {
+	return r.areCopiesCurrent == nil && r.canLoseEntries(false) && !r.canLoseEntries(true)
+}
+
+// canLoseEntries reports whether the voters that are silent, or have an empty, damaged or copied log, are a quorum.
+// With areCopiesCurrent, a copied log is intact.
+func (r *replica) canLoseEntries(areCopiesCurrent bool) bool {
 	state := r.recovery
 	isLost := func(member *logpb.Member) bool {
 		if state.isLocal(member) {
-			return r.hasLoss || (includesDoubtful && r.isIncomplete)
+			return r.isIncomplete && (!r.isCopy || !areCopiesCurrent)
 		}
 		reply := state.replies[member.Address]
-		return !state.hasAnswered(member) || reply.HasLoss || (includesDoubtful && reply.IsIncomplete) || reply.LastIndex == 0
+		return !state.hasAnswered(member) || reply.LastIndex == 0 ||
+			(reply.IsIncomplete && (!reply.IsCopy || !areCopiesCurrent))
 	}
 	return slices.ContainsFunc(state.getCoveredMemberships(), func(membership *logpb.Membership) bool {
 		return hasQuorum(membership, isLost)

@@ -27,6 +27,34 @@ func TestTermShowsWhetherForcedRecoveryCanLoseEntries(t *testing.T) {
 	}
 }
 
+// The recovery is forced on one replica, and the copy is its own log or that of its peer.
+func TestForcedRecoveryFromCopyUsesDecisionOfLastRequest(t *testing.T) {
+	for copyIndex := range 2 {
+		for _, isCurrent := range []bool{false, true} {
+			s, lost, running := startGroup(1, 3, "")
+			s.commitEntry()
+			s.runFor(time.Second)
+			earlierTerm := lost.term
+			s.stopNode(lost, true)
+			for _, node := range running {
+				s.stopNode(node, true)
+				s.startNode(node)
+			}
+			running[copyIndex].isIncomplete, running[copyIndex].isCopy = true, true
+			// This decision is left from an expired request.
+			running[1].areCopiesCurrent = new(!isCurrent)
+			s.runFor(2 * time.Second)
+			require.ErrorContains(t, new(override).step(running[0].replica), "--copied-directories")
+			s.runFor(2 * time.Second)
+			require.False(t, IsForcedBetween(earlierTerm, max(running[0].term, running[1].term)))
+
+			running[0].areCopiesCurrent = &isCurrent
+			s.forceRecovery(running[0])
+			require.Equal(t, !isCurrent, IsLossyBetween(earlierTerm, s.findLeader().term))
+		}
+	}
+}
+
 func TestPartlyCopiedLogCountsTowardEmptyQuorum(t *testing.T) {
 	s, _, followers := startGroup(1, 3, "")
 	s.commitEntry()

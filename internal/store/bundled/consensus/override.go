@@ -41,6 +41,10 @@ func (o *override) step(r *replica) error {
 		return ErrLossRefused
 	case r.recovery != nil:
 		r.recovery.forceTick = r.now + requestTicks
+		if r.needsCopyDecision() {
+			return txn.ErrUnavailable.Withf("the result depends on a data directory that is a copy; " +
+				"repeat the command with all running replicas in --stores, or add --copied-directories")
+		}
 		return r.describeRecovery()
 	case !o.isReading.Swap(true):
 		r.requestRead(reader{done: func(_ uint64, err error) {

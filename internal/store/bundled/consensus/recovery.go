@@ -136,10 +136,14 @@ func (r *replica) sendProbes() {
 
 func (r *replica) sendProbe(address string) {
 	state := r.recovery
-	r.send(address, &logpb.Message{
+	probe := &logpb.Message{
 		Kind: logpb.Kind_KIND_PROBE, Sequence: state.sequence, Term: state.floorTerm,
 		IsForced: state.isForced && state.stage == stageAlign, MembershipEntry: r.getMembershipEntry(),
-	})
+	}
+	if probe.IsForced && r.now < state.forceTick {
+		probe.AreCopiesCurrent = r.areCopiesCurrent
+	}
+	r.send(address, probe)
 }
 
 // handleProbe answers in every state, so that recovering replicas can recover from each other.
@@ -153,7 +157,7 @@ func (r *replica) handleProbe(address string, probe *logpb.Message) {
 	r.send(address, &logpb.Message{
 		Kind: logpb.Kind_KIND_PROBE_REPLY, Sequence: probe.Sequence, Name: r.name, Term: r.term,
 		LastTerm: last.term, LastIndex: last.index, Memberships: r.log.getMembershipsFrom(r.commit),
-		IsIncomplete: r.isIncomplete, HasLoss: r.hasLoss,
+		IsIncomplete: r.isIncomplete, HasLoss: r.hasLoss, IsCopy: r.isCopy,
 	})
 	state := r.recovery
 	if state == nil {
@@ -161,6 +165,10 @@ func (r *replica) handleProbe(address string, probe *logpb.Message) {
 		return
 	}
 	if probe.IsForced {
+		// The decision of an unexpired request has priority.
+		if r.areCopiesCurrent == nil || r.now >= state.forceTick {
+			r.areCopiesCurrent = probe.AreCopiesCurrent
+		}
 		state.forceTick = r.now + requestTicks
 	}
 	if state.stage < stageCopy && state.replies[address] == nil {
@@ -334,7 +342,7 @@ func (r *replica) evaluateReplies() {
 	if r.hasEmptyQuorum() {
 		covered = min(covered, coverageQuorum)
 	}
-	if covered == coverageNone || (covered == coverageQuorum && r.now >= state.forceTick) {
+	if covered == coverageNone || (covered == coverageQuorum && (r.now >= state.forceTick || r.needsCopyDecision())) {
 		return
 	}
 	if covered < coverageAll {
@@ -345,7 +353,7 @@ func (r *replica) evaluateReplies() {
 			return
 		}
 	}
-	if covered == coverageQuorum && r.canLoseEntries(true) {
+	if covered == coverageQuorum && r.canLoseEntries(r.areCopiesCurrent != nil && *r.areCopiesCurrent) {
 		if state.isLossRefused = r.refusesLoss; state.isLossRefused {
 			return
 		}

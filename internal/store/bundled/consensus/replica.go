@@ -60,6 +60,9 @@ type replica struct {
 	isIncomplete bool
 	// isCopy reports that a copied log is the only reason for isIncomplete.
 	isCopy bool
+	// areCopiesCurrent is the argument of Log.SetCopiesCurrent, here or on the peer that has forced this replica. It
+	// expires with recovery.forceTick.
+	areCopiesCurrent *bool
 	// hasLoss is isIncomplete without the cases in which the log may be intact: a copy, or a damaged segment header.
 	hasLoss     bool
 	refusesLoss bool

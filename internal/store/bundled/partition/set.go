@@ -214,7 +214,7 @@ func (s *Set) ExpireWaits(now time.Time) {
 
 // ForceRecovery ends the wait of every local replica for peers that do not answer. It returns nil once all
 // their partitions commit or have been replaced.
-func (s *Set) ForceRecovery(ctx context.Context) error {
+func (s *Set) ForceRecovery(ctx context.Context, request *clusterpb.RecoverRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, forcedRecoveryTimeout)
 	defer cancel()
 	if err := s.callReplicas(func(local *Replica) error { return local.checkBeforeFence(ctx) }); err != nil {
@@ -224,16 +224,12 @@ func (s *Set) ForceRecovery(ctx context.Context) error {
 		if role := local.Log.GetStatus().Role; role == consensus.RoleUninitialized || role == consensus.RoleRemoved {
 			return nil
 		}
+		local.Log.SetCopiesCurrent(request.AreCopiesCurrent)
 		if err := local.forceRecovery(ctx); err != nil {
 			return txn.ErrUnavailable.Withf("partition %d has not recovered: %v", local.partition, err)
 		}
 		return nil
 	})
-}
-
-// ConfirmCopy records the operator's statement that the copied data directory is current.
-func (s *Set) ConfirmCopy() error {
-	return s.callReplicas(func(local *Replica) error { return local.Log.ConfirmCopy() })
 }
 
 // PrepareShutdown transfers the leadership of all replicas, within ctx.

@@ -21,14 +21,13 @@ const (
 	TypeInit        // InitRequest, InitResult.
 	TypeChange      // ChangeRequest, Topology.
 	TypeDescribe    // None, Description.
-	TypeRecover     // None, none.
+	TypeRecover     // RecoverRequest, none.
 	TypeProbeTerm   // Head, Vote.
 	TypeUsage       // UsageRequest, Usage. It needs cluster version 4.
 	TypeSnapshot    // pb.SnapshotRequest, PinnedExtents. It needs cluster version 4.
 	TypeShareRanges // SharedRanges, no reply. It needs protocol version 5.
 	TypeCachePage   // KeyRange, CachePage. It needs protocol version 5.
 	TypeDemand      // Head, no reply. It follows a StreamRequest with is_joined, from protocol version 5.
-	TypeConfirmCopy // None, none. It needs ReplicaReport.is_unconfirmed_copy.
 )
 
 // IsRetryable reports whether err, which may be nil, has the code txn.CodeUnavailable.

@@ -598,8 +598,12 @@ type Message struct {
 	// In a probe reply: the sender started with an empty or damaged log, and has not recovered since.
 	IsIncomplete bool `protobuf:"varint,50,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// In a probe reply: is_incomplete, and the loss of synced entries is certain.
-	HasLoss   bool     `protobuf:"varint,51,opt,name=has_loss,json=hasLoss,proto3" json:"has_loss,omitempty"`
-	Addresses []string `protobuf:"bytes,23,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	HasLoss bool `protobuf:"varint,51,opt,name=has_loss,json=hasLoss,proto3" json:"has_loss,omitempty"`
+	// In a probe reply: copied files are the only reason for is_incomplete.
+	IsCopy bool `protobuf:"varint,52,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	// In a probe with is_forced: RecoverRequest.are_copies_current of the request, unless that has expired.
+	AreCopiesCurrent *bool    `protobuf:"varint,53,opt,name=are_copies_current,json=areCopiesCurrent,proto3,oneof" json:"are_copies_current,omitempty"`
+	Addresses        []string `protobuf:"bytes,23,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// In a fetch reply: the entries after which the following fetches start, so that they can overlap.
 	NextFetches []*Position `protobuf:"bytes,30,rep,name=next_fetches,json=nextFetches,proto3" json:"next_fetches,omitempty"`
 	// In a fetch: the size of the reply, or zero for the highest.
@@ -810,6 +814,20 @@ func (x *Message) GetHasLoss() bool {
 	return false
 }
 
+func (x *Message) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
+}
+
+func (x *Message) GetAreCopiesCurrent() bool {
+	if x != nil && x.AreCopiesCurrent != nil {
+		return *x.AreCopiesCurrent
+	}
+	return false
+}
+
 func (x *Message) GetAddresses() []string {
 	if x != nil {
 		return x.Addresses
@@ -884,7 +902,7 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"<\n" +
 	"\aSilence\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x14\n" +
-	"\x05ticks\x18\x02 \x01(\x03R\x05ticks\"\xef\a\n" +
+	"\x05ticks\x18\x02 \x01(\x03R\x05ticks\"\xd2\b\n" +
 	"\aMessage\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seqkv.raftlog.v1.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x16\n" +
@@ -912,13 +930,16 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\vmemberships\x18\x15 \x03(\v2\x1c.seqkv.raftlog.v1.MembershipR\vmemberships\x12\x1b\n" +
 	"\tis_forced\x18\x16 \x01(\bR\bisForced\x12#\n" +
 	"\ris_incomplete\x182 \x01(\bR\fisIncomplete\x12\x19\n" +
-	"\bhas_loss\x183 \x01(\bR\ahasLoss\x12\x1c\n" +
+	"\bhas_loss\x183 \x01(\bR\ahasLoss\x12\x17\n" +
+	"\ais_copy\x184 \x01(\bR\x06isCopy\x121\n" +
+	"\x12are_copies_current\x185 \x01(\bH\x00R\x10areCopiesCurrent\x88\x01\x01\x12\x1c\n" +
 	"\taddresses\x18\x17 \x03(\tR\taddresses\x12=\n" +
 	"\fnext_fetches\x18\x1e \x03(\v2\x1a.seqkv.raftlog.v1.PositionR\vnextFetches\x12\x1f\n" +
 	"\vfetch_bytes\x18\x1f \x01(\rR\n" +
 	"fetchBytes\x125\n" +
 	"\bsilences\x18( \x03(\v2\x19.seqkv.raftlog.v1.SilenceR\bsilences\x12E\n" +
-	"\x10membership_entry\x18) \x01(\v2\x1a.seqkv.raftlog.v1.PositionR\x0fmembershipEntry*\x8c\x02\n" +
+	"\x10membership_entry\x18) \x01(\v2\x1a.seqkv.raftlog.v1.PositionR\x0fmembershipEntryB\x15\n" +
+	"\x13_are_copies_current*\x8c\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_RAFT\x10\x01\x12\x0f\n" +
@@ -986,6 +1007,7 @@ func file_seqkv_raftlog_v1_raftlog_proto_init() {
 	if File_seqkv_raftlog_v1_raftlog_proto != nil {
 		return
 	}
+	file_seqkv_raftlog_v1_raftlog_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

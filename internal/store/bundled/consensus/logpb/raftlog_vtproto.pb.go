@@ -202,6 +202,7 @@ func (m *Message) CloneVT() *Message {
 	r.IsForced = m.IsForced
 	r.IsIncomplete = m.IsIncomplete
 	r.HasLoss = m.HasLoss
+	r.IsCopy = m.IsCopy
 	r.FetchBytes = m.FetchBytes
 	r.MembershipEntry = m.MembershipEntry.CloneVT()
 	if rhs := m.Entries; rhs != nil {
@@ -222,6 +223,10 @@ func (m *Message) CloneVT() *Message {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Memberships = tmpContainer
+	}
+	if rhs := m.AreCopiesCurrent; rhs != nil {
+		tmpVal := *rhs
+		r.AreCopiesCurrent = &tmpVal
 	}
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -615,6 +620,12 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.HasLoss != that.HasLoss {
+		return false
+	}
+	if this.IsCopy != that.IsCopy {
+		return false
+	}
+	if p, q := this.AreCopiesCurrent, that.AreCopiesCurrent; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1052,6 +1063,30 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AreCopiesCurrent != nil {
+		i--
+		if *m.AreCopiesCurrent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.IsCopy {
+		i--
+		if m.IsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.HasLoss {
 		i--
@@ -1563,6 +1598,12 @@ func (m *Message) SizeVT() (n int) {
 		n += 3
 	}
 	if m.HasLoss {
+		n += 3
+	}
+	if m.IsCopy {
+		n += 3
+	}
+	if m.AreCopiesCurrent != nil {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3176,6 +3217,47 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLoss = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreCopiesCurrent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.AreCopiesCurrent = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4816,6 +4898,47 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasLoss = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopy = bool(v != 0)
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreCopiesCurrent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.AreCopiesCurrent = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
