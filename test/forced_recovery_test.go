@@ -452,6 +452,48 @@ func waitForQueueLeader(t *testing.T, cluster *harness.Cluster, stores []*devclu
 	}))
 }
 
+// waitForQueueEntry commits until store has a new entry of partition 1. Entries go to partition 0 until each store knows
+// the leader of partition 1.
+func waitForQueueEntry(t *testing.T, cluster *harness.Cluster, store *devcluster.Process) {
+	t.Helper()
+	entryCount := getQueueReplica(t, cluster, store).GetEntryCount()
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		if getQueueReplica(t, cluster, store).GetEntryCount() == entryCount {
+			return errors.Join(harness.WaitForCommits(ctx, cluster.Clients), errors.New("partition 1 has no new entry"))
+		}
+		return nil
+	}))
+}
+
+func TestForcedRecoveryAbandonsQueueReplicaThatKeptRunning(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{Options: devcluster.Options{
+		StoreCount: 6, QueuePartitions: 2, HasDedicatedLog: true,
+	}})
+	// Without the fourth store, an entry needs the log of the sixth, which is the only one of partition 1 to survive.
+	heal := cluster.Network.AddRule(harness.NewIsolationRule(cluster.Stores[3].Name))
+	waitForQueueLeader(t, cluster, cluster.Stores[4:], true)
+	commitKeys(t, cluster, "kept/")
+	reconnect := cluster.Network.AddRule(harness.NewIsolationRule(cluster.Stores[5].Name))
+	waitForQueueLeader(t, cluster, cluster.Stores[4:5], false)
+	heal()
+	waitForQueueLeader(t, cluster, cluster.Stores[3:5], true)
+	waitForQueueEntry(t, cluster, cluster.Stores[4])
+	// Without the first store, a commit needs the log of the third.
+	cluster.Stores[0].Kill()
+	lost := commitKeys(t, cluster, "lost/")
+	killAll(cluster.Stores[:5])
+	loseMajority(t, cluster.Stores[:3])
+	require.NoError(t, errors.Join(os.RemoveAll(cluster.Stores[3].DataDirectory), cluster.Stores[3].Start()))
+	reconnect()
+	waitForStatusMatch(t, cluster, cluster.Stores[2], `cluster recover --stores (\S+,){3}`)
+	require.NoError(t, runPrintedRecovery(t, cluster, cluster.Stores[2]))
+
+	require.Greater(t, commitKeys(t, cluster, "after/").Version, lost.Version+recoveryKeyCount)
+	requireKeyCount(t, cluster, "kept/", recoveryKeyCount)
+	requireKeyCount(t, cluster, "lost/", 0)
+}
+
 // The commit log survives with batches whose entries no queue replica and no storage has.
 func TestForcedRecoveryDiscardsBatchesWithoutEntries(t *testing.T) {
 	t.Parallel()
@@ -469,14 +511,7 @@ func TestForcedRecoveryDiscardsBatchesWithoutEntries(t *testing.T) {
 	waitForQueueLeader(t, cluster, cluster.Stores[4:5], false)
 	heal()
 	waitForQueueLeader(t, cluster, cluster.Stores[3:5], true)
-	// Entries go to partition 0 until each store knows of that leader.
-	entryCount := getQueueReplica(t, cluster, cluster.Stores[4]).GetEntryCount()
-	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
-		if getQueueReplica(t, cluster, cluster.Stores[4]).GetEntryCount() == entryCount {
-			return errors.Join(harness.WaitForCommits(ctx, cluster.Clients), errors.New("partition 1 has no new entry"))
-		}
-		return nil
-	}))
+	waitForQueueEntry(t, cluster, cluster.Stores[4])
 	commitKeys(t, cluster, "lost/")
 	// Without the first store, a commit needs the log of survivor.
 	cluster.Stores[0].Kill()

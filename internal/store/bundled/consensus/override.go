@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -17,6 +18,15 @@ import (
 // unless a quorum needs the vote of a demoted member. It returns nil once the group commits.
 func (l *Log) ForceRecovery(ctx context.Context) error {
 	return l.retryUntilDone(ctx, new(override).step)
+}
+
+// RecoverIfLeaderless makes a replica that has recovered and knows no leader recover again, as after a restart.
+func (l *Log) RecoverIfLeaderless() {
+	l.update(func(r *replica) {
+		if r.recovery == nil && r.leaderID == raft.None {
+			r.startRecovery()
+		}
+	})
 }
 
 // override is one call of Log.ForceRecovery.

@@ -113,6 +113,9 @@ func (r *Replica) verifyQueue(term uint64) {
 
 // forceRecovery returns nil once the partition takes records again, or has been replaced.
 func (r *Replica) forceRecovery(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go r.recoverWithAbandonedPeer(ctx)
 	err := r.Log.ForceRecovery(ctx)
 	for {
 		cluster := r.config.Cluster
@@ -136,6 +139,19 @@ func (r *Replica) forceRecovery(ctx context.Context) error {
 			return nil
 		} else if !wakeup.Sleep(ctx, membership.TickInterval) {
 			return r.describeFailedRecovery(reason)
+		}
+	}
+}
+
+// recoverWithAbandonedPeer starts the recovery of this replica once the forced recovery of a peer has found a loss,
+// until ctx ends. That peer does not vote, and only a recovering replica can find the loss and be abandoned too.
+func (r *Replica) recoverWithAbandonedPeer(ctx context.Context) {
+	for wakeup.Sleep(ctx, membership.TickInterval) {
+		for _, report := range r.config.Cluster.GetView().Reports {
+			if peer := topology.FindReplicaReport(report, r.partition); peer.GetIsAbandoned() &&
+				consensus.Role(peer.Role) == consensus.RoleRecovering {
+				r.Log.RecoverIfLeaderless()
+			}
 		}
 	}
 }
