@@ -8,8 +8,10 @@
 
 **Fix.** A leader hands over once such a read has lasted 4.9 s. It does so at most every 30 s, because the other disks may hang too. A recovery prefers another source with an equal log to the one that has failed. In the original case the follower is then ready after 5 s.
 
+**A regression of that fix,** found by an independent model-run test of it. The link still waited. A rolling restart went on, the faulty store led again, and with the third store stopped nothing committed. A link now drops a message whose read has lasted 4.9 s, and every further one that needs the disk until that read ends. Entries in memory still reach the peer.
+
 **Rejected, by reasoning.** Reporting the disk as stalled. Such a replica does not campaign, so hung reads on all disks would leave no leader.
 
 **Test.** `TestRestartedStoreCatchesUpWhileLogReadsOfLeaderHang`.
 
-**Cost.** One timer for each entry that a link reads from the disk. The faulty store still reports itself as ready, and can be elected again.
+**Cost.** One timer and one goroutine for each entry that a link reads from the disk. An entry whose every read takes over 4.9 s is not sent by that store. The faulty store still reports itself as ready, and can be elected again.

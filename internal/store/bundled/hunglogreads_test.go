@@ -24,13 +24,14 @@ func TestRestartedStoreCatchesUpWhileLogReadsOfLeaderHang(t *testing.T) {
 	w := c.startWorkload()
 	c.stop(restarted)
 	w.Backends = c.getBackends()
-	c.waitUntil(func() error {
+	transferToFaulty := func() error {
 		if faulty.replicas.GetKnownLeader(0).IsLocal {
 			return nil
 		}
 		return errors.Join(healthy.replicas.GetReplica(0).Log.TransferLeadership(c.newContext(), faulty.name),
 			errors.New("the faulty store does not lead"))
-	})
+	}
+	c.waitUntil(transferToFaulty)
 	// The first batches leave the log's cache.
 	value := make([]byte, 128<<10)
 	for byteCount := 0; byteCount < 2*faulty.config.getLogCacheBytes(1); byteCount += len(value) {
@@ -45,7 +46,7 @@ func TestRestartedStoreCatchesUpWhileLogReadsOfLeaderHang(t *testing.T) {
 		}
 		return errors.New("the restarted store has not opened its log")
 	})
-	// The leader's link to that store still waits for the read of the first fetch.
+	// The read for the first fetch still hangs.
 	sequence := w.Apply(w.NewWinner(storetest.Put("key", "last"))).Sequence
 	c.waitUntil(func() error {
 		if end := restarted.replicas.GetReplica(0).GetEnd(clusterpb.StreamRequest_KIND_BATCHES); end < sequence {
@@ -53,4 +54,15 @@ func TestRestartedStoreCatchesUpWhileLogReadsOfLeaderHang(t *testing.T) {
 		}
 		return nil
 	})
+
+	// A rolling restart continues, and the faulty store leads with only the restarted one.
+	c.waitUntil(func() error {
+		if restarted.replicas.GetKnownLeader(0).IsLocal {
+			_ = restarted.replicas.GetReplica(0).Log.TransferLeadership(c.newContext(), faulty.name)
+		}
+		return transferToFaulty()
+	})
+	c.stop(healthy)
+	w.Backends = c.getBackends()
+	w.Apply(w.NewWinner(storetest.Put("key", "after the stop")))
 }

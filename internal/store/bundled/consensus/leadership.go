@@ -63,7 +63,7 @@ type leadership struct {
 
 	isTransferring bool
 	transferTick   int64
-	// hasHungRead says that a link waits for the disk, so that its peer gets no entries. hungReadTransferTick is the
+	// hasHungRead says that a link's read hangs, so that its peer gets no evicted entries. hungReadTransferTick is the
 	// earliest time of the next transfer for that reason.
 	hasHungRead          bool
 	hungReadTransferTick int64

@@ -2,8 +2,10 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
@@ -27,6 +29,8 @@ const (
 	maxQueuedMessages = 2 * maxInflightMessages
 )
 
+var errHungRead = errors.New("a read of the log hangs")
+
 func getServiceName(group uint32) string { return fmt.Sprintf("raftlog/%d", group) }
 
 // link sends messages to one peer in order, and may drop them.
@@ -35,6 +39,8 @@ type link struct {
 	address string
 	// queued signals a non-empty queue, and redial that the peer has just been seen.
 	queued, redial chan struct{}
+	// hasHungRead says that a read from the disk has timed out and has not ended.
+	hasHungRead atomic.Bool
 
 	mutex sync.Mutex
 	conn  *wire.Conn // Nil while disconnected.
@@ -202,7 +208,7 @@ func (l *Log) sendQueuedMessages(conn *wire.Conn, k *link) {
 			if conn.WaitWritable(conn.Context()) != nil {
 				return
 			}
-			if l.loadMessageEntries(message) {
+			if l.loadMessageEntries(k, message) {
 				conn.Send(wire.Frame{Type: typeMessage}, message)
 			}
 		}
@@ -214,22 +220,46 @@ func (l *Log) sendQueuedMessages(conn *wire.Conn, k *link) {
 	}
 }
 
-// loadMessageEntries replaces placeholder data. It returns false if an entry has left the log.
-func (l *Log) loadMessageEntries(message *logpb.Message) bool {
+// loadMessageEntries replaces placeholder data. It returns false if an entry has left the log, or its read hangs.
+func (l *Log) loadMessageEntries(k *link, message *logpb.Message) bool {
 	for offset, entry := range message.Entries {
 		if isPlaceholder(entry.Data) {
 			var err error
-			timer := time.AfterFunc(timing.CallTimeout, func() { l.hungReadCount.Add(1) })
-			entry.Data, err = l.loadEntry(position{term: entry.Term, index: message.Index + 1 + uint64(offset)})
-			if !timer.Stop() {
-				l.hungReadCount.Add(-1)
-			}
+			entry.Data, err = l.loadEntryWithTimeout(k, position{term: entry.Term, index: message.Index + 1 + uint64(offset)})
 			if err != nil {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+// loadEntryWithTimeout is loadEntry for k. It returns errHungRead after timing.CallTimeout, and then at once until that
+// read has ended, so that k still sends the entries that are in memory.
+func (l *Log) loadEntryWithTimeout(k *link, expected position) ([]byte, error) {
+	if k.hasHungRead.Load() {
+		return nil, errHungRead
+	}
+	var data []byte
+	var err error
+	done := make(chan struct{})
+	l.workers.Go(func() {
+		data, err = l.loadEntry(expected)
+		close(done)
+	})
+	select {
+	case <-done:
+		return data, err
+	case <-time.After(timing.CallTimeout):
+	}
+	k.hasHungRead.Store(true)
+	l.hungReadCount.Add(1)
+	l.workers.Go(func() {
+		<-done
+		l.hungReadCount.Add(-1)
+		k.hasHungRead.Store(false)
+	})
+	return nil, errHungRead
 }
 
 // inboundKey identifies an accepted link.
