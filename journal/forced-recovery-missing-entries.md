@@ -12,7 +12,7 @@ That discards commits, so the leader waits until a quorum of the partition's rep
 
 The survivor's last entries, which it does not know to be committed, [are kept](forced-recovery-unapplied-entries.md).
 
-**What remains, by reasoning.** If the commit log needs no forced recovery while a queue partition and every copy of a shard lose entries, no new history starts: the command fails, and that shard stays unreadable.
+**What remains.** If the commit log needs no forced recovery while a queue partition and every copy of a shard lose entries, no new history starts: the command fails, and that shard stays unreadable. `TestKnownIssueIntactCommitLogKeepsBatchesWithoutEntries` shows it.
 
 **Tests.** `TestForcedRecoveryDiscardsBatchesWithoutEntries`, whose case ended with exit code 7 before. `TestNewHistoryHidesDiscardedBatches` and `TestBatchesAreDiscardedOnlyIfNoRunningReplicaCanGetTheirEntries`.
 

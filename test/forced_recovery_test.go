@@ -465,20 +465,42 @@ func waitForQueueEntry(t *testing.T, cluster *harness.Cluster, store *devcluster
 	}))
 }
 
-func TestForcedRecoveryAbandonsQueueReplicaThatKeptRunning(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, harness.Options{Options: devcluster.Options{
+// startWithIsolatedQueueReplica returns a cluster whose sixth store is cut off until reconnect, and has the entries of
+// the keys "kept/" but not the last one of partition 1.
+func startWithIsolatedQueueReplica(t *testing.T) (cluster *harness.Cluster, reconnect func()) {
+	t.Helper()
+	cluster = startCluster(t, harness.Options{Options: devcluster.Options{
 		StoreCount: 6, QueuePartitions: 2, HasDedicatedLog: true,
 	}})
-	// Without the fourth store, an entry needs the log of the sixth, which is the only one of partition 1 to survive.
+	// Without the fourth store, an entry needs the log of the sixth.
 	heal := cluster.Network.AddRule(harness.NewIsolationRule(cluster.Stores[3].Name))
 	waitForQueueLeader(t, cluster, cluster.Stores[4:], true)
 	commitKeys(t, cluster, "kept/")
-	reconnect := cluster.Network.AddRule(harness.NewIsolationRule(cluster.Stores[5].Name))
+	reconnect = cluster.Network.AddRule(harness.NewIsolationRule(cluster.Stores[5].Name))
 	waitForQueueLeader(t, cluster, cluster.Stores[4:5], false)
 	heal()
 	waitForQueueLeader(t, cluster, cluster.Stores[3:5], true)
 	waitForQueueEntry(t, cluster, cluster.Stores[4])
+	return cluster, reconnect
+}
+
+// The commit log is intact, so no new history discards the batches whose entries are lost.
+func TestKnownIssueIntactCommitLogKeepsBatchesWithoutEntries(t *testing.T) {
+	t.Parallel()
+	cluster, reconnect := startWithIsolatedQueueReplica(t)
+	commitKeys(t, cluster, "lost/")
+	loseMajority(t, cluster.Stores[3:])
+	reconnect()
+	err := runPrintedRecovery(t, cluster, cluster.Stores[5])
+	if err != nil {
+		require.ErrorContains(t, err, "partition 1 has not recovered: it may have lost entries")
+	}
+	knownissue.ExpectFailure(t, "batches-without-entries", err)
+}
+
+func TestForcedRecoveryAbandonsQueueReplicaThatKeptRunning(t *testing.T) {
+	t.Parallel()
+	cluster, reconnect := startWithIsolatedQueueReplica(t)
 	// Without the first store, a commit needs the log of the third.
 	cluster.Stores[0].Kill()
 	lost := commitKeys(t, cluster, "lost/")
