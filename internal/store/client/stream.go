@@ -121,23 +121,28 @@ func (c *Client) Backup(ctx context.Context, emit func(*pb.Dump) error) error {
 	return c.receiveDumps(ctx, c.primary.Load().address, store.TypeBackup, nil, emit)
 }
 
-// receiveDumps emits the replies to request through the one that has Last set.
+// receiveDumps emits the replies to request through the one that has Last set. An error of the connection is
+// txn.ErrUnavailable, and an error of emit is unchanged.
 func (c *Client) receiveDumps(
 	ctx context.Context, address string, frameType wire.Type, request wire.Message, emit func(*pb.Dump) error,
 ) error {
+	var emitErr error
 	err := c.receiveStream(ctx, address, frameType, request, timing.TransferTimeout,
 		func(conn *wire.Conn, frame wire.Frame) error {
 			dump := &pb.Dump{}
 			if err := conn.Parse(frame, dump); err != nil {
 				return err
 			}
-			if err := emit(dump); err != nil || !dump.Last {
-				return err
+			if emitErr = emit(dump); emitErr != nil || !dump.Last {
+				return emitErr
 			}
 			return errLastMessage
 		})
 	if errors.Is(err, errLastMessage) {
 		return nil
+	}
+	if _, isClassified := errors.AsType[*txn.Error](err); !isClassified && emitErr == nil && ctx.Err() == nil {
+		return txn.ErrUnavailable.Withf("the connection to the store at %s failed: %w", address, err)
 	}
 	return errors.Join(ctx.Err(), err)
 }
