@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
@@ -16,6 +17,9 @@ const (
 	deletionRetryDelay = 10 * time.Second
 	// maxDeletionFailures in a row end one attempt to delete a base or the log.
 	maxDeletionFailures = 100
+	// minBucketRetention keeps an object until each PUT of it has expired, because an erasure does not wait for a PUT
+	// whose object exists. The second RequestLifetime allows for the lag of its writer.
+	minBucketRetention = 2 * objectstore.RequestLifetime
 )
 
 // maintainBases takes a base whenever one is due. Listings that fail or stall do not stop it.
@@ -64,6 +68,10 @@ func (a *Archiver) enforceRetention(ctx context.Context) error {
 
 // findOldestRetained returns the last base that can restore the start of the retention period, or nil.
 func (a *Archiver) findOldestRetained(c *catalog) (oldest *manifest) {
+	retention := a.config.Retention
+	if objectstore.CanWriteLate(a.objects) {
+		retention = max(retention, minBucketRetention)
+	}
 	var startVersion uint64
 	for _, base := range c.bases {
 		if startVersion = max(startVersion, base.Start.Version); base.Start.Version < startVersion {
@@ -71,7 +79,7 @@ func (a *Archiver) findOldestRetained(c *catalog) (oldest *manifest) {
 			continue
 		}
 		age := a.cluster.Now() - base.End.Time
-		if age >= a.config.Retention.Microseconds() && c.reaches(base, base.End.Sequence) {
+		if age >= retention.Microseconds() && c.reaches(base, base.End.Sequence) {
 			oldest = base
 		}
 	}
