@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -189,8 +191,8 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 // startUploadProxy returns an address that leads to target. After each largeReplyBytes of requests, a connection
-// forwards nothing while it calls onUpload.
-func startUploadProxy(t *testing.T, target string, onUpload func()) string {
+// forwards nothing for stallTime. If the client closes it meanwhile, the rest of the upload is discarded.
+func startUploadProxy(t *testing.T, target string, stallTime time.Duration) string {
 	listener := openListener(t)
 	forward := func(conn, node net.Conn) {
 		var stall sync.Mutex
@@ -204,13 +206,20 @@ func startUploadProxy(t *testing.T, target string, onUpload func()) string {
 		}()
 		byteCount := 0
 		_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
-			if byteCount += len(data); byteCount >= largeReplyBytes {
-				byteCount -= largeReplyBytes
-				stall.Lock()
-				onUpload()
-				stall.Unlock()
+			if byteCount += len(data); byteCount < largeReplyBytes {
+				return node.Write(data)
 			}
-			return node.Write(data)
+			stall.Lock()
+			_ = conn.SetReadDeadline(time.Now().Add(stallTime))
+			rest, err := io.ReadAll(conn)
+			_ = conn.SetReadDeadline(time.Time{})
+			stall.Unlock()
+			if !errors.Is(err, os.ErrDeadlineExceeded) {
+				return 0, net.ErrClosed
+			}
+			byteCount = (byteCount + len(rest)) % largeReplyBytes
+			_, err = node.Write(slices.Concat(data, rest))
+			return len(data), err
 		}), conn)
 		_ = node.Close()
 	}
@@ -224,41 +233,75 @@ func startUploadProxy(t *testing.T, target string, onUpload func()) string {
 	return listener.Addr().String()
 }
 
-// The poll of the watch times out behind the upload.
-func TestKnownIssueSlowUploadBesideWatchIsRepeated(t *testing.T) {
+// The poll of the watch times out behind the upload and closes their connection. The resend lacks the time.
+func TestKnownIssueSlowUploadBesideWatchIsAborted(t *testing.T) {
 	t.Parallel()
 	forEachLibrary(t, func(t *testing.T, tested library) {
 		if tested.name != "cpp" && tested.name != "csharp" {
 			t.Skip("its watches do not share a connection with large commits")
 		}
-		var uploadCount atomic.Int64
-		proxy := startUploadProxy(t, serve(t, tested, security.Policy{}, seqkvtest.StartCluster(t).DB), func() {
-			if uploadCount.Add(1) == 1 {
-				time.Sleep(3500 * time.Millisecond)
-			}
-		})
-		// The second endpoint refuses connections, so the watch and the commits share one.
-		run, watched := tested.start(t, clientConfig{endpoints: []string{proxy, "127.0.0.1:0"}}), make(chan result, 1)
+		address := serve(t, tested, security.Policy{}, seqkvtest.StartCluster(t).DB)
+		proxy := startUploadProxy(t, address, 3500*time.Millisecond)
+		run, watched := tested.start(t, clientConfig{endpoints: []string{proxy, proxy}}), make(chan result, 1)
 		go func() { watched <- run(plan{Watch: &watchPlan{Prefix: "end", AfterVersion: new(uint64), Count: 1}}) }()
 		commitAdd := func(key string) {
 			require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
 				return getFailure(run(newPlan(newAdd(key))))
 			}))
 		}
+		commit := newLargeCommit()
+		commit.MaxAttempts = 1
 		// The first upload has short attempts. The add waits for its resends.
-		run(newLargeCommit())
+		run(commit)
 		commitAdd("n")
-		uploadCount.Store(0)
-		finished := run(newLargeCommit())
-		var symptom error
-		if count := uploadCount.Load(); count > 1 {
-			symptom = fmt.Errorf("the commit was uploaded %d times, expected once", count)
+		// The watch can still be on the other endpoint when the next upload starts.
+		var finished result
+		for index := 0; index < 3 && finished.Reason == ""; index++ {
+			finished = run(commit)
 		}
 		// A driver does not exit before its watch has ended.
 		commitAdd("end")
 		require.NoError(t, getFailure(<-watched))
 		require.Contains(t, []string{"", "ABORTED"}, finished.Reason, finished.Message)
-		knownissue.ExpectFailure(t, "slow-upload-beside-watch", symptom)
+		knownissue.ExpectFailure(t, "slow-upload-beside-watch", getFailure(finished))
+	})
+}
+
+// The only endpoint is silent. Every call is canceled before its own timeout can close the connection.
+func TestCanceledCallsCloseSilentConnection(t *testing.T) {
+	t.Parallel()
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		if tested.name != "csharp" {
+			t.Skip("only C# cancels calls on a RESP connection")
+		}
+		listener := openListener(t)
+		var isClosed atomic.Bool
+		go func() {
+			if conn, err := listener.Accept(); err == nil {
+				_, _ = io.Copy(io.Discard, conn)
+				_ = conn.Close()
+				isClosed.Store(true)
+			}
+		}()
+		run := tested.start(t, clientConfig{endpoints: []string{listener.Addr().String()}})
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		// The calls overlap, so that one is always pending.
+		for index := range 4 {
+			workers.Go(func() {
+				for ctx.Err() == nil {
+					run(plan{CancelAfter: 700 + 100*index, Steps: []step{newGet("n")}})
+				}
+			})
+		}
+		require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+			if !isClosed.Load() {
+				return errors.New("the silent connection is open")
+			}
+			return nil
+		}))
 	})
 }
 

@@ -136,7 +136,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Send(const Command& command, Clock::duration timeout, Clock::time_point deadline, ResponseCallback on_response,
             std::function<void()> on_slow_transfer) {
     std::int64_t tag = ++last_tag_;
-    if (IsLongCall(GetCallKind(command), timeout)) long_call_tag_ = tag;
     command.Encode(Command().Add("SEQKV.ASYNC", tag), pending_);
     calls_.emplace(tag, Call{std::move(on_response), asio::steady_timer(context_), timeout, deadline,
                              GetCallKind(command), std::move(on_slow_transfer)});
@@ -172,11 +171,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   static CallKind GetCallKind(const Command& command) {
     std::string_view name = command.GetName();
     return name == "SEQKV.NEWID" ? CallKind::kNewId : name == "SEQKV.WATCH" ? CallKind::kWatch : CallKind::kStore;
-  }
-
-  // Reports whether a call can be a slow upload.
-  static bool IsLongCall(CallKind kind, Clock::duration timeout) {
-    return kind == CallKind::kStore && timeout > kSilenceTimeout;
   }
 
   Clock::time_point GetAnswerExpiry(const Call& call) const {
@@ -230,11 +224,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
         if (call.on_slow_transfer && call.kind != CallKind::kWatch) std::exchange(call.on_slow_transfer, {})();
         return;
       }
-      // A node is silent during a slow upload, which the timeout of a poll or a short attempt must not interrupt.
-      bool can_close = IsLongCall(call.kind, call.timeout) || calls_.count(long_call_tag_) == 0;
-      if (can_close && Clock::now() - last_input_time_ >= kSilenceTimeout) {
-        return Close(NewError("UNAVAILABLE", "node is silent"));
-      }
+      if (Clock::now() - last_input_time_ >= kSilenceTimeout) return Close(NewError("UNAVAILABLE", "node is silent"));
       // A command that waits for the connection will still be sent.
       Finish(tag, {{}, NewError("DEADLINE_EXCEEDED", "no answer"), true});
     });
@@ -345,8 +335,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Clock::time_point last_store_answer_time_ = last_input_time_, last_partial_input_time_ = last_input_time_;
   std::unordered_map<std::int64_t, Call> calls_;
   std::int64_t last_tag_ = 0;
-  // The last call for which IsLongCall is true.
-  std::int64_t long_call_tag_ = 0;
   std::uint64_t partial_input_bytes_ = 0;
 };
 

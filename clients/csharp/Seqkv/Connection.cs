@@ -50,8 +50,6 @@ namespace Seqkv
         private SeqkvException? closeError;
         private bool isWriting;
         private long lastTag, partialInputBytes;
-        // The last call for which IsLongCall is true.
-        private long longCallTag;
 
         public Connection(Uri address, ClientOptions options)
         {
@@ -80,7 +78,6 @@ namespace Seqkv
             {
                 if (closeError != null) return new Response(closeError, false);
                 calls.Add(tag = ++lastTag, call);
-                if (IsLongCall(call, timeout)) longCallTag = tag;
                 command.Encode(new Command().Add("SEQKV.ASYNC").Add(tag), pending);
                 StartWriting();
             }
@@ -101,10 +98,6 @@ namespace Seqkv
         private static bool NeedsStore(TaskCompletionSource<Response> call) =>
             GetCommandName(call) is not ("SEQKV.NEWID" or "SEQKV.WATCH");
 
-        /// <summary>Reports whether call can be a slow upload.</summary>
-        private static bool IsLongCall(TaskCompletionSource<Response> call, TimeSpan timeout) =>
-            NeedsStore(call) && timeout > SilenceTimeout;
-
         private static string? GetCommandName(TaskCompletionSource<Response> call) =>
             ((Command)call.Task.AsyncState).Name;
 
@@ -123,12 +116,9 @@ namespace Seqkv
                     delayTicks = Math.Min(transferTicks, remaining.Ticks);
                     if (delayTicks > 0 && PartialInputBytes > 0) slowTransfer?.TrySetResult(default);
                 }
-                // A node is silent during a slow upload, which a poll or a short attempt must not interrupt.
-                bool canClose = silence.Elapsed >= SilenceTimeout &&
-                    (IsLongCall(call, timeout) || !calls.ContainsKey(longCallTag));
                 // The timer is not disposed while its call is pending.
                 if (delayTicks > 0) timer.Change(TimeSpan.FromTicks(delayTicks), Timeout.InfiniteTimeSpan);
-                else if (canClose) Close(NewError("UNAVAILABLE", "node is silent"));
+                else if (silence.Elapsed >= SilenceTimeout) Close(NewError("UNAVAILABLE", "node is silent"));
                 // A command that waits for the connection will still be sent.
                 else Finish(tag, new Response(NewError("DEADLINE_EXCEEDED", "no answer"), true));
             }
