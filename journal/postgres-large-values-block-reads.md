@@ -10,4 +10,4 @@ Found by an independent model-run test of clients and connectors. It is the case
 
 **Tests.** `TestLargeValuesAreSummarizedAndLimitedOnTheServer`, and `TestFlushedDeadlines` for a large value with a deadline.
 
-**Cost.** PostgreSQL computes those hashes. A round trip can have more statements, and each row has 8 more bytes; not measured.
+**Cost.** PostgreSQL computes those hashes. A round trip can have more statements, and each row has 8 more bytes. `seqkv bench --backend postgres --nodes 100 --players 250000 --rate 10000 --duration 30s`, alternated three times on an idle 32-core VM, used 1,252, 1,273 and 1,267 µs of CPU per transaction, against 1,289, 1,246 and 1,246 before. Its values are small, so it does not measure the hashes. On a busy machine, reads of 200 keys used about 25% more PostgreSQL CPU and had 3 to 19% less throughput. Reads of 10 keys showed no change.
