@@ -3,9 +3,10 @@
 --   expiries            The expiry index.
 --   feed_marker         1 while the log is kept for change feeds.
 --   outcome_floor       Passes flusher.outcomeFloor to the next owner.
---   confirmed_position  The position of Gateway.lastDecision.
+--   changed_position    The position of Gateway.lastChange.
+--   confirmed_position  The position of Gateway.lastDecision, or changed_position if a gateway has had a client.
 --
--- The last three are sequences because a new table would stop the subscribers of a publication of all tables.
+-- The last four are sequences because a new table would stop the subscribers of a publication of all tables.
 -- Gateways may log in as different members of the owner of control, so that role must be able to use them.
 DO $$
 DECLARE
@@ -13,7 +14,7 @@ DECLARE
     relation text;
     reader text;
 BEGIN
-    FOREACH relation IN ARRAY ARRAY['expiries', 'feed_marker', 'outcome_floor', 'confirmed_position'] LOOP
+    FOREACH relation IN ARRAY ARRAY['expiries', 'feed_marker', 'outcome_floor', 'changed_position', 'confirmed_position'] LOOP
         IF to_regclass(relation) IS NULL THEN
             IF relation = 'expiries' THEN
                 CREATE TABLE expiries (entry bytea PRIMARY KEY)

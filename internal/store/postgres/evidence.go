@@ -36,9 +36,20 @@ func (g *Gateway) noteDecision(s *session, previous *pb.State, head *logRecord) 
 	}
 }
 
-// storeDecisionQuery stores the position of lastDecision, because the log does not show which records were confirmed.
-// That must be loaded before the session selects its server, so that a deposed primary gets none of its successor.
-const storeDecisionQuery = `SELECT setval('confirmed_position', $1) FROM confirmed_position WHERE last_value < $1`
+// preparePositionUpdate returns a function that queues the update of changed_position and confirmed_position, because
+// the log does not show which records were confirmed. It must be called before the session selects its server, so that
+// a deposed primary gets no position of its successor.
+func (g *Gateway) preparePositionUpdate() func(*pgx.Batch) {
+	change, decision, hasHadClient := g.lastChange.Load(), g.lastDecision.Load(), g.hasHadClient.Load()
+	return func(batch *pgx.Batch) {
+		batch.Queue(`SELECT setval('changed_position', $1) FROM changed_position WHERE last_value < $1`,
+			change.GetPosition())
+		// A client can also see an expiry that was confirmed before this gateway started.
+		batch.Queue(`SELECT setval('confirmed_position', target) FROM confirmed_position,
+			greatest($1::bigint, (SELECT last_value FROM changed_position WHERE $2)) AS target WHERE last_value < target`,
+			decision.GetPosition(), hasHadClient)
+	}
+}
 
 // convertRecord accepts nil, for which every log is sufficient.
 func convertRecord(record *pb.ConfirmedRecord) *confirmedRecord {

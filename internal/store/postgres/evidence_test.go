@@ -149,8 +149,9 @@ func TestGatewayWithoutDecisionOnMarkedServerMarksNoOther(t *testing.T) {
 }
 
 // expireKeyOnStaleStandby lets a gateway expire a key on a wrongly promoted server. The gateway accepts hello, if that
-// is not nil, after the expiry. Then the primary returns, and the result is that of a gateway's start on it.
-func expireKeyOnStaleStandby(t *testing.T, hello *pb.Hello) error {
+// is not nil, after the expiry, and after a restart if restartsGateway. Then the primary returns, and the result is
+// that of a gateway's start on it.
+func expireKeyOnStaleStandby(t *testing.T, hello *pb.Hello, restartsGateway bool) error {
 	t.Parallel()
 	servers := pgtest.StartCluster(t)
 	intact, promoted, other := servers.GetPrimary(), servers.GetStandbys()[0], servers.GetStandbys()[1]
@@ -172,6 +173,11 @@ func expireKeyOnStaleStandby(t *testing.T, hello *pb.Hello) error {
 	gateway := openGateway(t, f.config, "restarted")
 	f.Backends, f.State = []store.Backend{gateway}, staleState
 	f.ExpireKeys(deadlines, expireTime)
+	if restartsGateway {
+		require.NoError(t, gateway.refreshMembership(t.Context()))
+		require.NoError(t, gateway.Close())
+		gateway = openGateway(t, f.config, "restarted")
+	}
 	if hello != nil {
 		require.NoError(t, gateway.CheckHello(hello))
 	}
@@ -193,9 +199,13 @@ func expireKeyOnStaleStandby(t *testing.T, hello *pb.Hello) error {
 }
 
 func TestExpiryWithoutClientMarksNoOtherServer(t *testing.T) {
-	require.NoError(t, expireKeyOnStaleStandby(t, nil))
+	require.NoError(t, expireKeyOnStaleStandby(t, nil, true))
 }
 
 func TestExpiryThatClientCanHaveSeenIsEvidence(t *testing.T) {
-	require.ErrorIs(t, expireKeyOnStaleStandby(t, &pb.Hello{Name: "node"}), errLostCommits)
+	require.ErrorIs(t, expireKeyOnStaleStandby(t, &pb.Hello{Name: "node"}, false), errLostCommits)
+}
+
+func TestExpiryThatClientCanHaveSeenAfterGatewayRestartIsEvidence(t *testing.T) {
+	require.ErrorIs(t, expireKeyOnStaleStandby(t, &pb.Hello{Name: "node"}, true), errLostCommits)
 }

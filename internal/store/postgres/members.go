@@ -115,18 +115,18 @@ func (g *Gateway) runHeartbeats() {
 		case <-time.After(g.getHeartbeatInterval()):
 		}
 	}
-	decision := g.lastDecision.Load()
+	queuePositionUpdate := g.preparePositionUpdate()
 	// If this fails, the row expires.
 	_ = s.runConfirmed(context.Background(), heartbeatInterval, func(batch *pgx.Batch) {
 		batch.Queue(`DELETE FROM members WHERE name = $1`, g.config.Name)
-		batch.Queue(storeDecisionQuery, decision.GetPosition())
+		queuePositionUpdate(batch)
 	})
 }
 
 func (g *Gateway) sendHeartbeat(s *session) error {
 	next := &membership{startTime: time.Now()}
 	var times []int64
-	decision := g.lastDecision.Load()
+	queuePositionUpdate := g.preparePositionUpdate()
 	err := s.runConfirmed(g.ctx, roundTimeout, func(batch *pgx.Batch) {
 		batch.Queue(
 			`INSERT INTO members VALUES ($1, $2, $3) ON CONFLICT (name) DO UPDATE SET cluster_time = $2, member = $3`,
@@ -142,7 +142,7 @@ func (g *Gateway) sendHeartbeat(s *session) error {
 		if g.membership.Load().startTime.IsZero() {
 			queueAddressRecord(batch, g.config.Address, true)
 		}
-		batch.Queue(storeDecisionQuery, decision.GetPosition())
+		queuePositionUpdate(batch)
 		batch.Queue(selectAddressesQuery).QueryRow(scanInto(&next.recordedAddresses))
 		batch.Queue(`SELECT cluster_time, member FROM members ORDER BY name`).Query(func(rows pgx.Rows) error {
 			var heartbeatTime int64
