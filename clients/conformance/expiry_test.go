@@ -194,3 +194,23 @@ func TestOneRetryRemovesAllExpiredKeys(t *testing.T) {
 		require.Zero(t, database.freshReadCount.Load())
 	})
 }
+
+func TestAddDoesNotFailOnExpiredValue(t *testing.T) {
+	t.Parallel()
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		db := seqkvtest.StartCluster(t).DB
+		for _, keepsRows := range []bool{false, true} {
+			expireTime := db.NewID().Time() - time.Hour.Microseconds()
+			database := &overdueDatabase{DB: db, expireTime: expireTime, keepsRows: keepsRows}
+			run := tested.start(t, clientConfig{endpoints: []string{serve(t, tested, security.Policy{}, database)}})
+			expected := history.Committed
+			if keepsRows {
+				expected = history.ConditionFailed
+			}
+			for _, read := range []step{newGet("session"), {Kind: stepScan, Key: "s", End: "t"}} {
+				requireStatus(t, history.Committed, run(newPlan(step{Kind: string(history.Put), Key: "session", Value: "x"})))
+				requireStatus(t, expected, run(newPlan(newGet("player"), newAdd("session"), read)))
+			}
+		}
+	})
+}

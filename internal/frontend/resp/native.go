@@ -31,8 +31,32 @@ func (c *connection) serveOrderedNative(spec *commandSpec, arguments [][]byte) e
 	return spec.serveNative(c.server.ctx, c.session, arguments, &c.replies)
 }
 
-func newFailedOutcome(failure *txn.Failure) *txn.Outcome {
-	return &txn.Outcome{Status: txn.StatusConditionFailed, Failures: []txn.Failure{*failure}}
+// decideFailure returns the outcome of an add that has failed on the snapshot of transaction, or an error if it has
+// failed on a value that has expired. The client cannot check that, because an outcome has no deadline.
+func decideFailure(
+	ctx context.Context, session *frontend.Session, transaction *txn.Transaction, snapshotID string, failure *txn.Failure,
+) (*txn.Outcome, error) {
+	outcome := &txn.Outcome{Status: txn.StatusConditionFailed, Failures: []txn.Failure{*failure}}
+	if !transaction.HasReadVersion || snapshotID != "" || failure.Version == 0 {
+		return outcome, nil
+	}
+	keys := [][]byte{failure.Key}
+	stored, err := session.Read(ctx, txn.ReadRequest{Keys: keys, ReadVersion: transaction.ReadVersion, HasReadVersion: true})
+	if err != nil {
+		return nil, err
+	}
+	if getExpiryCutoff(stored) == 0 {
+		return outcome, nil
+	}
+	// A fresh read waits for the deletion of a key that has expired by the sequencer's clock.
+	fresh, err := session.Read(ctx, txn.ReadRequest{Keys: keys})
+	if err != nil {
+		return nil, err
+	}
+	if fresh.Entries[0].Version != stored.Entries[0].Version {
+		return nil, txn.ErrSnapshotExpired.Withf("an add has failed on a key that has expired")
+	}
+	return outcome, nil
 }
 
 // readForTransaction reads keys as transaction sees them. It returns an outcome instead if the
@@ -65,7 +89,8 @@ func readForTransaction(
 		valueBytes := 0
 		for index := range response.Entries {
 			if failure := writes.ApplyTo(&response.Entries[index]); failure != nil {
-				return nil, newFailedOutcome(failure), nil
+				outcome, err := decideFailure(ctx, session, transaction, snapshotID, failure)
+				return nil, outcome, err
 			}
 			valueBytes += len(response.Entries[index].Value)
 			if valueBytes > txn.MaxReadBytes {
@@ -144,7 +169,8 @@ func scanForTransaction(
 	writes.Update(transaction.Mutations)
 	page, failure, err := writes.Scan(fetchPage, keyRange, request.Limit, request.Reverse)
 	if failure != nil {
-		return nil, newFailedOutcome(failure), nil
+		outcome, err := decideFailure(ctx, session, transaction, request.SnapshotID, failure)
+		return nil, outcome, err
 	}
 	return page, nil, err
 }
