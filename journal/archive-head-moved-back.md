@@ -16,4 +16,4 @@ In a directory, a delayed write of one archiver could replace that of another. A
 
 **Tests.** `TestDelayedOverwriteDoesNotUndoLaterOne`, `TestSlowArchiverDoesNotLowerHead` and `TestPausedUpdateOfFileDoesNotUndoLaterOne` fail without the fix. `TestOverwriteSucceedsIfConditionsOrReadsAreRefused` covers other servers.
 
-**Cost.** In a directory, one more rename, listing and read per second. In a bucket, none with one archiver. With two, or a server that refuses conditions, a write of the head takes three requests.
+**Cost.** In a directory, one more rename, listing and read per second. In a bucket, none with one archiver. On a server that refuses conditions, a write of the head takes three requests. With two archivers, it [can be left to the other](archive-head-contention.md).

@@ -86,6 +86,8 @@ type Archiver struct {
 	coveredTime atomic.Pointer[time.Time]
 	// earlierHeadTime is when a head of an earlier release was last read, or nil once the recorded start is current.
 	earlierHeadTime atomic.Pointer[time.Time]
+	// lastHeadTime is the Position.Time of the last putHead.
+	lastHeadTime atomic.Int64
 	// partStarts has, for each *partResult in progress, a batch that all of its pages include.
 	partStarts sync.Map
 	// inventory is nil before the first listing, and after the loss of an object.
@@ -279,7 +281,7 @@ func (a *Archiver) waitUntilArchived(ctx context.Context, position Position) err
 
 // trackHead measures the lag against fresh reads, because a silent stream may also be a stalled one.
 func (a *Archiver) trackHead(ctx context.Context) error {
-	for {
+	for isFirst := true; ; isFirst = false {
 		startTime := time.Now()
 		err := retry(ctx, "record the head", func() error {
 			head, err := a.fetchLaterHead(ctx)
@@ -289,6 +291,9 @@ func (a *Archiver) trackHead(ctx context.Context) error {
 				return err
 			} else if err := a.waitUntilHeadArchived(ctx, head); err != nil {
 				return err
+			} else if !isFirst {
+				// The write can take several requests beside another archiver. If it keeps failing, the lag grows.
+				a.coveredTime.Store(&startTime)
 			}
 			return a.putHead(ctx, head)
 		})

@@ -50,30 +50,40 @@ func (a *Archiver) putHead(ctx context.Context, head Position) error {
 	wakeup.Wait(ctx, isRead, maxHeadReadDelay)
 	previous := *cmp.Or(stored.Load(), &head)
 	data := a.encodeLaterHead(head, previous)
+	lastTime := a.lastHeadTime.Swap(head.Time)
 	merge := func(current []byte) []byte {
-		if other, isValid := a.decodeHead(current); isValid {
-			return a.encodeLaterHead(head, other)
+		other, isValid := a.decodeHead(current)
+		if !isValid {
+			return data
+		} else if a.canKeepHead(other, head, lastTime) {
+			return current
 		}
-		return data
+		return a.encodeLaterHead(head, other.Position)
 	}
 	isLater := func(current []byte) bool {
 		other, isValid := a.decodeHead(current)
 		// data has the later one of head and previous.
-		return isValid && comparePositions(other, head) > 0 && comparePositions(other, previous) > 0
+		return isValid && comparePositions(other.Position, head) > 0 && comparePositions(other.Position, previous) > 0
 	}
 	return recordWrite(headName, data, objectstore.UpdateObject(ctx, a.objects, headName, data, merge, isLater))
 }
 
 // decodeHead is readHead for the content of the object.
-func (a *Archiver) decodeHead(content []byte) (position Position, isValid bool) {
-	var head headRecord
+func (a *Archiver) decodeHead(content []byte) (head headRecord, isValid bool) {
 	label, records, err := decodeObject(content)
 	if err != nil || !bytes.Equal(label, a.getLabel(headName)) ||
 		visitRecords(headName, records, func(record []byte) error { return json.Unmarshal(record, &head) }) != nil {
-		return Position{}, false
+		return headRecord{}, false
 	}
 	a.recordHeadWriter(head)
-	return head.Position, true
+	return head, true
+}
+
+// canKeepHead reports whether other, for which a bucket has refused head, is a recent write of another archiver. A
+// repetition could lose against that archiver's next write. lastTime is that of the previous putHead, or zero.
+func (a *Archiver) canKeepHead(other headRecord, head Position, lastTime int64) bool {
+	lacksStaleMark := a.earlierHeadTime.Load() != nil && other.MaintainsStart && !other.IsStartStale
+	return !lacksStaleMark && lastTime != 0 && other.Time != lastTime && head.Time-other.Time < MaxLag.Microseconds()
 }
 
 func (a *Archiver) encodeLaterHead(head, other Position) []byte {

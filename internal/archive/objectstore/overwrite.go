@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -13,7 +14,8 @@ import (
 )
 
 // UpdateObject is Store.Overwrite with data. If a bucket has other content than this process last wrote, it instead
-// writes what merge returns for that content. A directory keeps any content for which isLater returns true.
+// writes what merge returns for that content, unless they are equal. A directory keeps any content for which isLater
+// returns true.
 func UpdateObject(
 	ctx context.Context, objects Store, name string, data []byte, merge func(current []byte) []byte, isLater func(current []byte) bool,
 ) error {
@@ -82,7 +84,9 @@ func (b *bucket) putNextVersion(
 		}
 		current, currentTag, readErr := b.getVersion(ctx, name, "")
 		if readErr == nil {
-			data = merge(current)
+			if data = merge(current); bytes.Equal(data, current) {
+				return minio.UploadInfo{ETag: currentTag}, nil
+			}
 		}
 		// The server has refused a true condition, or the object is unreadable.
 		if currentTag == entityTag || (readErr != nil && !errors.Is(readErr, fs.ErrNotExist)) {
