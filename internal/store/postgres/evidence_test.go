@@ -39,7 +39,7 @@ func (f *faultFixture) closeGateways() *pb.Hello {
 // lets it confirm commits. The other servers are stopped. It calls commitMore after that batch.
 func (f *faultFixture) promoteStaleStandbyWithoutGateways(commitMore func()) (current *pgcluster.Server, hello *pb.Hello) {
 	primary, promoted, current := f.servers.GetPrimary(), f.servers.GetStandbys()[0], f.servers.GetStandbys()[1]
-	waitForCondition(f.t, promoted, fmt.Sprintf("SELECT max(entry_count) >= 2 FROM %s.log_0", f.config.Schema))
+	waitForCondition(f.t, promoted, f.formatLogQuery("max(entry_count) >= 2"))
 	promoted.Kill()
 	require.NoError(f.t, f.Commit(f.Backends[0], f.batch))
 	commitMore()
@@ -56,8 +56,8 @@ func TestStandbyShowsLostBatchAtStart(t *testing.T) {
 	f := newFaultFixture(t)
 	current, _ := f.promoteStaleStandbyWithoutGateways(func() {})
 	require.NoError(t, current.Start(t.Context()))
-	waitForCondition(t, current, fmt.Sprintf(
-		"SELECT max(sequence) = 2 AND NOT EXISTS (TABLE %s.members) FROM %[1]s.log_0", f.config.Schema))
+	waitForCondition(t, current, f.formatLogQuery(
+		fmt.Sprintf("max(sequence) = 2 AND NOT EXISTS (TABLE %s.members)", f.config.Schema)))
 	_, err := Open(t.Context(), f.config)
 	require.ErrorIs(t, err, errLostCommits)
 
@@ -159,7 +159,7 @@ func expireKeyOnStaleStandby(t *testing.T, hello *pb.Hello, restartsGateway bool
 	f.Driver = storetest.NewDriver(t, openGateways(t, f.config, 1))
 	expireTime := f.Backends[0].Now() + time.Hour.Microseconds()
 	deadlines := f.PutDeadlines(1, expireTime)
-	waitForCondition(t, promoted, fmt.Sprintf("SELECT max(sequence) = 1 FROM %s.log_0", f.config.Schema))
+	waitForCondition(t, promoted, f.formatLogQuery("max(sequence) = 1"))
 	promoted.Kill()
 	staleState := f.State.CloneVT()
 	f.Apply(f.NewWinner(storetest.Put("key", "lost")))

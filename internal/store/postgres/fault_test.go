@@ -35,10 +35,13 @@ type faultFixture struct {
 	secondID txn.ID
 }
 
-func newFaultFixture(t *testing.T) *faultFixture {
+func newFaultFixture(t *testing.T) *faultFixture { return newFaultFixtureWithTiming(t, defaultTiming) }
+
+func newFaultFixtureWithTiming(t *testing.T, timing timing) *faultFixture {
 	t.Parallel()
 	f := &faultFixture{t: t, servers: pgtest.StartCluster(t)}
 	f.config = newConfig(f.servers)
+	f.config.timing = timing
 	f.Driver = storetest.NewDriver(t, openGateways(t, f.config, 2))
 	f.Apply(f.NewWinner(storetest.Put("key", "first"), storetest.Add("counter", 1)))
 	second := f.NewWinner(storetest.Put("key", "second"), storetest.Add("counter", 1))
@@ -47,6 +50,12 @@ func newFaultFixture(t *testing.T) *faultFixture {
 		f.Read(backend, &pb.ReadRequest{})
 	}
 	return f
+}
+
+// formatLogQuery returns a query of expression over all tables of the log, which rotates after a few seconds.
+func (f *faultFixture) formatLogQuery(expression string) string {
+	return fmt.Sprintf(`SELECT %s FROM (TABLE %s.log_0 UNION ALL TABLE %[2]s.log_1
+		UNION ALL TABLE %[2]s.log_2 UNION ALL TABLE %[2]s.log_3) AS log`, expression, f.config.Schema)
 }
 
 func (f *faultFixture) waitUntil(condition string) {
@@ -61,8 +70,7 @@ func (f *faultFixture) sendWithoutStandbys() (results chan error) {
 		standby.Kill()
 	}
 	entry := txn.EncodeEntry(&f.NewWinner().Transaction, 1)
-	isVisible := fmt.Sprintf(
-		"SELECT sequence = 2 AND entry_count > 2 FROM %s.log_0 ORDER BY log_position DESC LIMIT 1", f.config.Schema)
+	isVisible := f.formatLogQuery("sequence = 2 AND entry_count > 2") + " ORDER BY log_position DESC LIMIT 1"
 	// Work that arrives during an unconfirmed round fails with it, so it is sent until it is appended.
 	require.Eventually(f.t, func() bool {
 		var isTrue bool
@@ -177,7 +185,7 @@ func TestRestartAndPromotionExposeNothing(t *testing.T) {
 	require.NoError(t, primary.Query(t.Context(), "CHECKPOINT"))
 	primary.Kill()
 	require.NoError(t, primary.Start(t.Context()))
-	f.waitUntil(fmt.Sprintf("SELECT max(sequence) = 2 FROM %s.log_0", f.config.Schema))
+	f.waitUntil(f.formatLogQuery("max(sequence) = 2"))
 	f.signalWaiters("pg_cancel_backend", 10)
 	primary.Kill()
 	f.startStandbys()
@@ -232,7 +240,10 @@ func TestPausedPrimaryIsReplaced(t *testing.T) {
 }
 
 func TestGatewayStopsIfConfirmedCommitsAreLost(t *testing.T) {
-	f := newFaultFixture(t)
+	// After a rotation, the deletion would miss the head of the log.
+	withoutRotation := defaultTiming
+	withoutRotation.rotationInterval = time.Hour
+	f := newFaultFixtureWithTiming(t, withoutRotation)
 	require.NoError(t, f.servers.GetPrimary().Query(t.Context(),
 		fmt.Sprintf("DELETE FROM %s.log_0 WHERE sequence > 0", f.config.Schema)))
 	for _, backend := range f.Backends {

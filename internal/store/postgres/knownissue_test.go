@@ -24,7 +24,7 @@ import (
 func (f *faultFixture) loseCommitsWithoutWitness() txn.ID {
 	t := f.t
 	primary, promoted, current := f.servers.GetPrimary(), f.servers.GetStandbys()[0], f.servers.GetStandbys()[1]
-	waitForCondition(t, promoted, fmt.Sprintf("SELECT max(sequence) = 1 FROM %s.log_0", f.config.Schema))
+	waitForCondition(t, promoted, f.formatLogQuery("max(sequence) = 1"))
 	promoted.Kill()
 	require.NoError(t, f.Commit(f.Backends[0], f.batch))
 	lost := f.NewWinner(storetest.Put("key", "lost"))

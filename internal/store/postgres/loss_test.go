@@ -21,7 +21,7 @@ import (
 func (f *faultFixture) promoteStaleStandby() (promoted *pgcluster.Server) {
 	primary, promoted, current := f.servers.GetPrimary(), f.servers.GetStandbys()[0], f.servers.GetStandbys()[1]
 	waitForCondition(f.t, promoted,
-		fmt.Sprintf("SELECT max(entry_count) >= 2 FROM %s.log_0", f.config.Schema))
+		f.formatLogQuery("max(entry_count) >= 2"))
 	promoted.Kill()
 	require.NoError(f.t, f.Commit(f.Backends[0], f.batch))
 	primary.Kill()
