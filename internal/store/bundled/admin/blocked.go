@@ -15,12 +15,13 @@ import (
 func (l *leaderState) reassignBlockedCopies(next *clusterpb.Topology, view *membership.View, now time.Time) {
 	blockedSince := make(map[string]time.Time)
 	for _, process := range next.Processes {
-		placements := findBlockedPlacements(next, view.Reports[process.Name])
+		// A missed report does not restart the delay.
+		placements := findBlockedPlacements(next, view.LastReports[process.Name])
 		if len(placements) == 0 {
 			continue
 		}
 		blockedSince[process.Name] = cmp.Or(l.blockedSince[process.Name], now)
-		if now.Sub(blockedSince[process.Name]) > l.config.RebuildDelay {
+		if view.IsLive(process.Name) && now.Sub(blockedSince[process.Name]) > l.config.RebuildDelay {
 			topology.ReplaceMember(next, process.Name, placements, view.GetAvailability().CanTakeOver,
 				l.planner.GetSizes())
 		}

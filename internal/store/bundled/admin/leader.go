@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -60,7 +61,10 @@ func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *
 		topology.AssignReadGroups(next)
 	}
 	topology.PlanProgress(next, view.Reports, view.LastReports, l.versions[0].version)
-	isLost := func(name string) bool { return now.Sub(l.lastSeen[name]) > l.config.RebuildDelay }
+	// view.Lost excludes pauses of this process, and lastSeen excludes the time before it became the leader.
+	isLost := func(name string) bool {
+		return slices.Contains(view.Lost, name) && now.Sub(l.lastSeen[name]) > l.config.RebuildDelay
+	}
 	if l.canClosePartitions() {
 		l.replacer.ReplaceLostPartitions(next, view.Reports, l.config.Cluster.GetState(), isLost)
 	}

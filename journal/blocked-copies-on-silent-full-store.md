@@ -1,0 +1,13 @@
+# A missed report postponed the reassignment of copies on a full disk
+
+**Found by** a model's review of the controller after [a related bug](removal-beside-silent-full-store.md).
+
+**Symptom.** Copies that waited for space on a full store never went to another one if that store was briefly silent once per `--rebuild-delay`.
+
+**Cause.** The controller read only the reports of live stores, so each silence restarted the delay.
+
+**Fix.** The delay follows the store's last report. The reassignment still needs a current one.
+
+**Test.** `TestBlockedCopiesAreReassignedDespiteMissedReports` fails without the fix. The case was not run on real processes.
+
+**Cost.** None.
