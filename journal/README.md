@@ -125,6 +125,9 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 
 - [Approved stops ended all commits (outage-9)](approved-stops-ended-commits.md)
 - [A base that spanned a forced recovery was published](archive-base-across-recovery.md)
+- [An archiver hung after a forced recovery](archive-divergence-hang.md)
+- [Two archivers on a slow bucket contended for the head](archive-head-contention.md)
+- [An abandoned write moved the head back](archive-head-moved-back.md)
 - [Restarts of an archiver prolonged a dead hold](archive-hold-across-restarts.md)
 - [An archive on a hung mount blocked its commands](archive-hung-directory.md)
 - [An erasure waited for a renamed archive](archive-id-and-path.md)
@@ -132,25 +135,33 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [A loss before the newest base went unnoticed](archive-loss-before-newest-base.md)
 - [A second archiver replaced a complete manifest](archive-manifest-overwritten.md)
 - [A late archiver mixed two histories](archive-mixed-histories.md)
+- [A disaster during an outage of the archive loses more than 5 s](archive-outage-loss.md)
 - [Archive files got the owner of an unrelated directory](archive-owner-from-other-directory.md)
+- [A brief 404 for a manifest counted as a gap](archive-transient-404.md)
 - [An unreadable `erased` stopped archiving](archive-unreadable-fence.md)
 - [The archiver exited when a removed store's address served another cluster (outage-26)](archiver-exit-at-reused-address.md)
 - [set-partitions automatic had no effect under an older leader](automatic-partitions-under-older-leader.md)
 - [Concurrent transactions with many conditions collapsed into aborts](background-reads-collapse.md)
 - [One damaged copy failed a backup](backup-damaged-copy.md)
 - [A backup failed after it had replaced the earlier file](backup-directory-sync.md)
+- [One store with hung reads failed backups](backup-hung-reads.md)
+- [A backup did not start again if its store was killed or paused](backup-lost-connection.md)
 - [Blank RESP lines leaked the budget](blank-line-leak.md)
+- [A missed report postponed the reassignment of copies on a full disk](blocked-copies-on-silent-full-store.md)
 - [A proxy's page passed for an S3 response](bucket-proxy-responses.md)
 - [A store rejected its own cache list (suspect-32)](cache-list-with-long-keys.md)
 - [Calls beyond 5 s without CPU, and the checker's 8 s](call-duration-limit.md)
 - [A canceled call sent all other calls to the next node](canceled-call-and-endpoint.md)
+- [C# never closed a dead connection while its calls were canceled](canceled-calls-keep-dead-connection.md)
 - [Changes of members that never completed (outage-12)](changes-that-never-completed.md)
+- [One failed read of a new table ended a store](checkpoint-read-error-ended-store.md)
 - [Clients did not reach a healthy endpoint](client-failover-to-healthy-node.md)
 - [A node or a backup used another cluster (data-10)](client-used-another-cluster.md)
 - [Clipped range deletes exceeded the size of a watch message](clipped-range-deletes.md)
 - [A command bound an empty store to its own cluster](command-bound-an-empty-store.md)
 - [A command returned before the copies of a split shard](command-returned-before-split-copies.md)
 - [Conditions on large values delayed every other commit](conditions-on-large-values.md)
+- [A forced recovery ignored `--copied-directories`](copy-decision-ignored.md)
 - [An exception from a C++ callback ended the process](cpp-callback-exception.md)
 - [The C++ library aborted the process](cpp-process-aborts.md)
 - [C++ stopped renewing a snapshot after one refusal](cpp-snapshot-renewal.md)
@@ -174,7 +185,10 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [An erasure took what it could not see for erased (security-10)](erasure-missing-objects.md)
 - [A running or killed backup kept erased values (security-8)](erasure-partial-backups.md)
 - [`erase --backup *.backup` took files for prefixes](erasure-paths-as-prefixes.md)
+- [An erasure gave the archive of a quiet PostgreSQL cluster a gap](erasure-postgres-gap.md)
+- [A late PUT of a segment that the retention had deleted undid an erasure](erasure-put-after-retention.md)
 - [An erasure gave a stopped second archive a gap (data-18)](erasure-second-archiver.md)
+- [An erasure waited for writes and archivers that did not exist](erasure-waits-without-cause.md)
 - [An expired version was "unavailable" after a move (promise-2)](expired-version-after-move.md)
 - [The expiry clock skipped an outage of some stores](expiry-clock-after-restart.md)
 - [data-24: an unreachable copy made a snapshot expire](expiry-needs-every-holder.md)
@@ -182,6 +196,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [An import skipped keys that were live in the exported cluster](export-under-lagging-expiry-clock.md)
 - [A failed sync broke the chain of log segments](failed-log-sync.md)
 - [Frequent failovers delay the expiry of outcomes (open)](failovers-delay-outcome-expiry.md)
+- [Each failover between machines delayed all deadlines](failovers-delayed-deadlines.md)
 - [A malformed batch from a faulty sequencer stops every copy (suspect-22)](faulty-sequencer-stops-storage.md)
 - [Fewer replicas kept the stale copies (data-2)](fewer-replicas-kept-stale-copies.md)
 - [Finalization cut off an older archiver](finalize-and-archivers.md)
@@ -193,7 +208,9 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Failed transactions took effect after the recovery of a queue partition (data-6)](forced-recovery-queue.md)
 - [A refused `cluster recover` had already excluded the missing logs](forced-recovery-refusal.md)
 - [A second forced recovery hid what the first had discarded](forced-recovery-repeated.md)
+- [A forced recovery waited for a queue replica that had kept running](forced-recovery-running-survivor.md)
 - [A store without shards blocked a forced recovery](forced-recovery-store-without-shards.md)
+- [A forced recovery discarded commits that a running store had](forced-recovery-unapplied-entries.md)
 - [A forced recovery used versions again (suspect-1)](forced-recovery-versions.md)
 - [A forced recovery refuses shards without a common batch](forced-recovery-without-common-batch.md)
 - [Commits after a forced recovery were never stored (data-5)](forced-recovery.md)
@@ -202,10 +219,13 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Go leaked long snapshots while a store was paused](go-snapshot-resends.md)
 - [The tests of repairs tolerated a rebuild (test-6)](hidden-rebuilds-in-tests.md)
 - [A restore's hold made b5e2587 refuse its archive](hold-beside-the-marker.md)
+- [A restarted store never caught up while the leader's log reads hung](hung-log-reads-of-the-leader.md)
 - [A commit that ran was answered with ID_EXPIRED](id-expires-during-call.md)
+- [An idle partition never counted a dead holder as lost](idle-partition-hid-dead-holder.md)
 - [An import never ended while outcomes were added faster than it copied (suspect-26)](import-behind-new-outcomes.md)
 - [Import accepted too late a deadline, and export printed no command for the rest](import-deadline-limit-and-export-advice.md)
 - [A delayed chunk overwrote a resumed import](import-delayed-chunk.md)
+- [Imports waited for a store whose table reads hung](import-from-hung-source.md)
 - [Status printed a `cluster recover` that could not succeed (promise-4)](impossible-recover-command.md)
 - [Errors of the API with an imprecise reason](imprecise-api-errors.md)
 - [A damaged or partly copied log counted as intact](incomplete-log-counted-as-intact.md)
@@ -213,8 +233,10 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [TestKubernetesProbes found its port in use](kubernetes-test-ports.md)
 - [outage-1: streams stayed on a follower that was behind](lagging-stream-source.md)
 - [One large transaction under many watches exceeded the memory budget](large-event-with-many-watches.md)
+- [Concurrent large JSON requests starved their node](large-json-requests-starved-the-node.md)
 - [Lookups of a large outcome blocked reads](large-outcome-lookups.md)
 - [A second endpoint made a large read fail](large-read-with-two-endpoints.md)
+- [Large transactions exceed a small memory budget](large-transactions-exceed-small-memory.md)
 - [No node started on the last of three gateways](last-gateway-starts-no-node.md)
 - [A crash left a moved log for ever (promise-5)](leftover-moved-log.md)
 - [A function that leaves a task running commits its partial writes](leftover-task-writes.md)
@@ -226,12 +248,15 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [A running majority waits for a missing store (suspect-20, suspect-27)](majority-waits-for-missing-store.md)
 - [A damaged manifest on every copy left nothing served (suspect-4)](manifest-mirror.md)
 - [A merge ended a long snapshot (suspect-28)](merge-ended-long-snapshot.md)
+- [On Mono, a watch over TLS did not start while the thread pool was busy](mono-watch-start-over-tls.md)
+- [A moved directory made a lossless recovery start a new history](moved-directory-started-new-history.md)
 - [Obsolete deadlines filled the disks (outage-5)](obsolete-deadlines-filled-disks.md)
 - [Obsolete deadlines of one key kept expiry behind](obsolete-deadlines.md)
 - [A store deleted its data for an old topology (data-12)](old-topology-deleted-data.md)
 - [An older store in a cluster of version 5](older-store-in-version-5.md)
 - [An untested race, and a benchmark whose parts disagreed](outcome-expiry-race.md)
 - [An overload of large transactions was not refused](overload-of-large-transactions.md)
+- [An overload of conditions on large values kept moving the lease](overload-of-large-value-conditions.md)
 - [EXEC after a WATCH of an oversized key](oversized-watch.md)
 - [Packaging and platforms](packaging.md)
 - [A store that died during the creation of a partition left the others unready (outage-22)](partition-creation-loses-member.md)
@@ -245,14 +270,18 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [PostgreSQL: a long backup slowed each flush (outage-19)](postgres-flush-during-long-backup.md)
 - [PostgreSQL: deletes cannot free a full volume (open)](postgres-full-volume.md)
 - [PostgreSQL: a gateway marked the server that had every commit](postgres-intact-server-marked.md)
+- [PostgreSQL: conditions and reads on many large values stalled other clients](postgres-large-values-block-reads.md)
 - [PostgreSQL: gateways with different login roles blocked each other](postgres-login-roles.md)
 - [PostgreSQL: a loss of commits went unnoticed after a log cleanup (data-9)](postgres-loss-after-log-cleanup.md)
 - [PostgreSQL: losses that no gateway has witnessed (suspect-3)](postgres-loss-without-witness.md)
+- [PostgreSQL: a lost expiry went unnoticed after a gateway restart](postgres-lost-expiry-after-restart.md)
 - [A node joined the old cluster at reused gateway addresses](postgres-reused-gateway-address.md)
+- [PostgreSQL: each silent host delays a failover by 2 s](postgres-silent-hosts.md)
 - [PostgreSQL: a gateway with a slow link kept the flush (outage-18)](postgres-slow-flush-owner.md)
 - [PostgreSQL: a gateway on a slow link never caught up](postgres-slow-link.md)
 - [PostgreSQL: a standby on the old timeline confirmed commits (data-8)](postgres-standby-on-old-timeline.md)
 - [PostgreSQL: four suspected outages (suspect-29)](postgres-suspected-outages.md)
+- [PostgreSQL fault tests assumed that the log had not rotated](postgres-tests-missed-rotation.md)
 - [PostgreSQL: the upgrade of a gateway stopped logical subscribers](postgres-upgrade-stopped-subscribers.md)
 - [PostgreSQL: a resumed watch exceeded the documented connections (promise-12)](postgres-watch-connections.md)
 - [Python wrote the name of an enum member](python-enum-arguments.md)
@@ -260,12 +289,16 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [A seqkv error hung a Python process pool](python-picklable-errors.md)
 - [Range deletes across many shards stopped a store](range-deletes-across-shards.md)
 - [Many range deletes filled the disk](range-deletes-filled-the-disk.md)
+- [Range deletes on a full disk exceeded --memory](range-deletes-on-a-full-disk-exceeded-memory.md)
+- [A pause of the controller started the rebuild of a running store](rebuild-after-controller-pause.md)
+- [A removal was accepted while the full spare was silent](removal-beside-silent-full-store.md)
 - [Small damage made every store discard all its rows (data-4)](repair-discarded-all-rows.md)
 - [A repeated Redis command applies twice](repeated-redis-command.md)
 - [The reserve of a full disk (suspect-24)](reserve-of-a-full-disk.md)
 - [Restore and export never completed on a slow link](restore-and-export-on-slow-link.md)
 - [A restore dropped the batches after the last commit](restore-batches-after-last-commit.md)
 - [A damaged segment hid its intact duplicates](restore-damaged-duplicate-segment.md)
+- [A restore failed on a slow cluster](restore-fenced-by-itself.md)
 - [A restored cluster decides a lost ID that is dated ahead](restore-id-dated-ahead.md)
 - [A restore by time included later commits of the second release](restore-time-of-second-release.md)
 - [A brief 404 ended a restore](restore-transient-404.md)
@@ -274,23 +307,27 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Earlier releases missed a resumed base](resumed-manifest-for-earlier-releases.md)
 - [The retention deleted the input of a running restore](retention-deletes-restore-input.md)
 - [The retention deleted unrelated files, and stopped at an undeletable one](retention-unrelated-and-undeletable-objects.md)
+- [A returning gateway steps cluster time (open)](returning-gateway-steps-cluster-time.md)
 - [A returning store made keys expire early](returning-store-expires-keys-early.md)
 - [Connections of a revoked token kept clients out](revoked-connections.md)
 - [A slow leader keeps its role after alternating faults](role-stays-after-alternating-faults.md)
 - [A rollback during the recovery of a shard (suspect-12)](rollback-during-shard-recovery.md)
 - [Scan pages with deadlines exceeded 4 MiB](scan-page-deadlines.md)
-- [The second read of a transaction returns an expired key (open)](second-read-of-expired-key.md)
+- [The second read of a transaction returns an expired key](second-read-of-expired-key.md)
 - [outage-6: a sequencer that could not read kept the lease](sequencer-that-cannot-read.md)
 - [A sequencer that received no large packets kept the lease](sequencer-without-drain.md)
 - [Shared ranges exceeded a store's memory (suspect-19)](shared-ranges-exceeded-memory.md)
 - [A store with hung reads did not exit after SIGTERM (suspect-28)](shutdown-with-hung-reads.md)
 - [Storage skipped commits after a full disk (data-1)](skipped-commits-after-full-disk.md)
 - [A slow link to the first endpoint prevented failover](slow-endpoint-failover.md)
+- [Suspected regressions of large commits (refuted)](slow-follower-without-spare-cpu.md)
 - [Slow retries, and retries against range deletes, starved](slow-retries-starve.md)
+- [An open watch interrupts slow uploads in C++ and C#](slow-upload-beside-watch.md)
 - [A commit that was slow to upload never committed](slow-upload.md)
 - [Small range deletes exceeded the memory budget (outage-14)](small-range-deletes.md)
 - [A spare log store ignored the zones (outage-21)](spare-log-store-ignored-zones.md)
 - [A stale copy of an earlier release is imported (open)](stale-copy-is-imported.md)
+- [A marker that a rollback left blocked a restart](stale-loss-marker.md)
 - [A stall of all disks marked the reading stores slow](stall-of-all-disks.md)
 - [outage-2: a leader whose entries did not pass kept its role](stalled-leader.md)
 - [The retention of an earlier release looked like a loss](start-under-earlier-retention.md)

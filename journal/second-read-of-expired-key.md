@@ -16,7 +16,7 @@ suspect-16. Found by an independent model-run test of expiry.
 
 **Regressions of the first fix, for Go.** It failed the attempt at the first expired key, so 20 such keys took 21 attempts, also in a transaction that writes (fix-core-1, found by an independent model-run test of recent fixes). They now take 2. It also took its cutoff from a scan, which has no lag of the expiry clock over gRPC, and then retried for a live key that had changed. The fresh read now corrects the cutoff.
 
-**Own adds.** Over RESP, a read after the transaction's own `add` got `CONDITION_FAILED` from an expired value. The node now checks that key itself, at the cost of one more read per such failure. If the add succeeds, its row has version 0 and is not recorded. The commit is checked, but a function that fails because of that sum is not retried. That case was not run.
+**Own adds.** Over RESP, a read after the transaction's own `add` got `CONDITION_FAILED` from an expired value. The node now checks that key itself, at the cost of one more read per such failure. If the add succeeds, its row has version 0 and is not recorded. The commit is checked, but a function that fails because of that sum is not retried. `TestKnownIssueFailureAfterAddOnExpiredValueIsNotRetried` shows it.
 
 **Tests.** `TestTransactionReadsNoKeyThatExpiredBeforeItsStart` and `TestPythonTransactionReadsNoKeyThatExpiredBeforeItsStart`. For all libraries, `TestLaterReadOfKeyThatExpiredBeforeTransaction`, `TestOneRetryRemovesAllExpiredKeys` and `TestAddDoesNotFailOnExpiredValue`.
 

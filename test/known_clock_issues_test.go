@@ -114,6 +114,23 @@ func TestTransactionReadsNoKeyThatExpiredBeforeItsStart(t *testing.T) {
 	}
 }
 
+// Without a sequencer, the read that checks the expired key fails.
+func TestTransactionFailsIfExpiredKeyCannotBeChecked(t *testing.T) {
+	t.Parallel()
+	db := startClusterWithExpiredKey(t).Clients[3].DB
+	var exists bool
+	_, err := db.RunTransaction(t.Context(), func(tx *seqkv.Txn) error {
+		if _, err := tx.Get(t.Context(), []byte("player")); err != nil {
+			return err
+		}
+		item, err := tx.Get(t.Context(), []byte("session/00000"))
+		exists = item.Exists
+		return err
+	}, seqkv.WithMaxAttempts(1))
+	require.True(t, exists, "the attempt has not read the expired key: %v", err)
+	require.Error(t, err)
+}
+
 func TestKnownIssueFailoversDelayLoweredRetention(t *testing.T) {
 	t.Parallel()
 	const retention = 10 * time.Second

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/seqkvtest"
@@ -211,6 +212,28 @@ func TestAddDoesNotFailOnExpiredValue(t *testing.T) {
 				requireStatus(t, history.Committed, run(newPlan(step{Kind: string(history.Put), Key: "session", Value: "x"})))
 				requireStatus(t, expected, run(newPlan(newGet("player"), newAdd("session"), read)))
 			}
+		}
+	})
+}
+
+// Over RESP, the row of the transaction's own add has version 0, so the library does not record it as expired.
+func TestKnownIssueFailureAfterAddOnExpiredValueIsNotRetried(t *testing.T) {
+	t.Parallel()
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		db := seqkvtest.StartCluster(t).DB
+		database := &overdueDatabase{DB: db, expireTime: db.NewID().Time() - time.Hour.Microseconds()}
+		run := tested.start(t, clientConfig{endpoints: []string{serve(t, tested, security.Policy{}, database)}})
+		requireStatus(t, history.Committed, run(newPlan(step{Kind: string(history.Put), Key: "session", Value: "100"})))
+		finished := run(newPlan(newGet("player"), newAdd("session"), newGet("session"), step{Kind: stepFail}))
+		require.Equal(t, reasonFunctionFailed, finished.Reason, finished.Message)
+		var symptom error
+		if value := finished.Attempts[len(finished.Attempts)-1].Reads[1].Items[0].Value; value != "1" {
+			symptom = fmt.Errorf("the last attempt has read the sum %s, expected 1", value)
+		}
+		if tested.usesRESP() {
+			knownissue.ExpectFailure(t, "own-add-on-expired-value", symptom)
+		} else {
+			require.NoError(t, symptom)
 		}
 	})
 }
