@@ -43,6 +43,21 @@ func (r *replica) needsCopyDecision() bool {
 	return r.areCopiesCurrent == nil && r.canLoseEntries(false) && !r.canLoseEntries(true)
 }
 
+// findOutdatedMember returns an answering member of an earlier release whose term follows a lossy recovery that no log
+// has an entry of, or nil. As the leader it would continue the old history, so this replica stays in recovery, where it
+// does not vote. It fences first, because the term is the only record of the loss once that member has copied a log.
+func (r *replica) findOutdatedMember() *logpb.Member {
+	state := r.recovery
+	if state.local == nil || state.stage >= stageCopy {
+		return nil
+	}
+	_, best := r.findBestLog()
+	return findMember(state.memberships[0], func(member *logpb.Member) bool {
+		reply := state.replies[member.Address]
+		return reply.GetName() == member.Name && !reply.GetIsLossyTerm() && IsLossyBetween(best.term, reply.GetTerm())
+	})
+}
+
 // canLoseEntries reports whether the voters that are silent, or have an empty, damaged or copied log, are a quorum.
 // With areCopiesCurrent, a copied log is intact.
 func (r *replica) canLoseEntries(areCopiesCurrent bool) bool {

@@ -55,6 +55,42 @@ func TestForcedRecoveryFromCopyUsesDecisionOfLastRequest(t *testing.T) {
 	}
 }
 
+func TestOnlyLossyRecoveryWaitsForUpgradeOfPeer(t *testing.T) {
+	for _, emptyDisk := range []string{"none", "upgraded", "outdated"} {
+		s, lost, running := startGroup(1, 3, "")
+		nodes := map[string]*simulatedNode{"upgraded": running[0], "outdated": running[1]}
+		s.commitEntry()
+		s.runFor(time.Second)
+		earlierTerm := lost.term
+		s.stopNode(lost, true)
+		nodes["outdated"].isEarlierRelease = true
+		restartNodes := func(emptyNode *simulatedNode) {
+			for _, node := range running {
+				s.stopNode(node, true)
+				if node == emptyNode {
+					s.damageDisk(node, 0)
+				}
+				s.startNode(node)
+			}
+			s.runFor(2 * time.Second)
+		}
+		restartNodes(nodes[emptyDisk])
+		if emptyDisk != "none" {
+			var err error
+			for range 20 {
+				err = new(override).step(nodes["upgraded"].replica)
+				s.runFor(250 * time.Millisecond)
+				require.Nil(t, s.findLeader(), emptyDisk)
+			}
+			require.ErrorContains(t, err, "runs an earlier release", emptyDisk)
+			nodes["outdated"].isEarlierRelease = false
+			restartNodes(nil)
+		}
+		s.forceRecovery(running...)
+		require.Equal(t, emptyDisk != "none", IsLossyBetween(earlierTerm, s.findLeader().term), emptyDisk)
+	}
+}
+
 func TestPartlyCopiedLogCountsTowardEmptyQuorum(t *testing.T) {
 	s, _, followers := startGroup(1, 3, "")
 	s.commitEntry()

@@ -157,7 +157,7 @@ func (r *replica) handleProbe(address string, probe *logpb.Message) {
 	r.send(address, &logpb.Message{
 		Kind: logpb.Kind_KIND_PROBE_REPLY, Sequence: probe.Sequence, Name: r.name, Term: r.term,
 		LastTerm: last.term, LastIndex: last.index, Memberships: r.log.getMembershipsFrom(r.commit),
-		IsIncomplete: r.isIncomplete, HasLoss: r.hasLoss, IsCopy: r.isCopy,
+		IsIncomplete: r.isIncomplete, HasLoss: r.hasLoss, IsCopy: r.isCopy, IsLossyTerm: IsLossyBetween(0, r.term),
 	})
 	state := r.recovery
 	if state == nil {
@@ -371,6 +371,9 @@ func (r *replica) evaluateReplies() {
 		r.startStage(stageAlign, highestTerm)
 	case state.stage == stageFence || (state.stage == stageDiscover && covered == coverageAllWitnesses):
 		r.raiseTerm(highestTerm)
+		if r.findOutdatedMember() != nil {
+			return
+		}
 		if !state.isForced {
 			_, state.required = r.findBestLog()
 		}
@@ -404,7 +407,10 @@ func (s *recovery) getAwaitedMembers() (awaited []Member) {
 func (r *replica) describeRecovery() error {
 	state := r.recovery
 	listed := findMemberByName(state.memberships[0], r.name)
-	switch {
+	switch outdated := r.findOutdatedMember(); {
+	case outdated != nil:
+		return txn.ErrUnavailable.Withf("entries may be lost, and replica %q runs an earlier release, which cannot start "+
+			"a new history; upgrade all running stores, and force recovery again", outdated.Name)
 	case r.isBlockedByEmptyQuorum():
 		return txn.ErrUnavailable.Withf(
 			"replica %q cannot prove that any log is complete, because a majority of the replicas "+

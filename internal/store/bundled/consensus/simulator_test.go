@@ -89,6 +89,8 @@ type simulatedNode struct {
 	// isDamaged is set from a loss of synced data until the end of the next recovery.
 	isDamaged bool
 	checksum  uint32
+	// isEarlierRelease removes Message.is_lossy_term from what the node sends.
+	isEarlierRelease bool
 }
 
 // simulator drives production replicas with simulated time, links and disks, and checks after
@@ -365,6 +367,9 @@ func (s *simulator) loadData(node *simulatedNode, index uint64, data []byte) []b
 func (s *simulator) sendMessage(from *simulatedNode, outgoing outgoingMessage) {
 	for offset, entry := range outgoing.message.Entries {
 		entry.Data = s.loadData(from, outgoing.message.Index+1+uint64(offset), entry.Data)
+	}
+	if from.isEarlierRelease {
+		outgoing.message.IsLossyTerm = false
 	}
 	body, _ := outgoing.message.MarshalVT()
 	s.trace = crc32.Update(s.trace, crc32.IEEETable, body)

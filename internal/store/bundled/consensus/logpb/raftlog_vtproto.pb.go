@@ -203,6 +203,7 @@ func (m *Message) CloneVT() *Message {
 	r.IsIncomplete = m.IsIncomplete
 	r.HasLoss = m.HasLoss
 	r.IsCopy = m.IsCopy
+	r.IsLossyTerm = m.IsLossyTerm
 	r.FetchBytes = m.FetchBytes
 	r.MembershipEntry = m.MembershipEntry.CloneVT()
 	if rhs := m.Entries; rhs != nil {
@@ -626,6 +627,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if p, q := this.AreCopiesCurrent, that.AreCopiesCurrent; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.IsLossyTerm != that.IsLossyTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1063,6 +1067,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLossyTerm {
+		i--
+		if m.IsLossyTerm {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.AreCopiesCurrent != nil {
 		i--
@@ -1604,6 +1620,9 @@ func (m *Message) SizeVT() (n int) {
 		n += 3
 	}
 	if m.AreCopiesCurrent != nil {
+		n += 3
+	}
+	if m.IsLossyTerm {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3258,6 +3277,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.AreCopiesCurrent = &b
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLossyTerm", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLossyTerm = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4939,6 +4978,26 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.AreCopiesCurrent = &b
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLossyTerm", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLossyTerm = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
