@@ -53,10 +53,23 @@ func decideFailure(
 	if err != nil {
 		return nil, err
 	}
-	if fresh.Entries[0].Version != stored.Entries[0].Version {
+	if current := fresh.Entries[0]; current.Version != stored.Entries[0].Version &&
+		!hasSameFailure(transaction, current, failure) {
 		return nil, txn.ErrSnapshotExpired.Withf("an add has failed on a key that has expired")
 	}
 	return outcome, nil
+}
+
+// hasSameFailure reports whether the mutations of transaction also give failure on the live row current. A key that is
+// refreshed has a new version in every attempt, so a retry for the version alone might never end.
+func hasSameFailure(transaction *txn.Transaction, current txn.Item, failure *txn.Failure) bool {
+	if !current.Exists {
+		return false
+	}
+	var writes overlay.Index
+	writes.Update(transaction.Mutations)
+	other := writes.ApplyTo(&current)
+	return other != nil && other.Reason == failure.Reason && other.Index == failure.Index && other.Number == failure.Number
 }
 
 // readForTransaction reads keys as transaction sees them. It returns an outcome instead if the
