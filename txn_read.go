@@ -123,9 +123,12 @@ func (tx *Txn) computeExpiryCutoff(response *ReadResponse) int64 {
 // checkExpiredItems fails an attempt that sends no commit if the sequencer agrees that one of tx.expiredItems has
 // expired. It has all of them deleted, so that one retry is enough.
 func (tx *Txn) checkExpiredItems(ctx context.Context) (expiryErr error) {
-	// The reply for so many keys is below txn.MaxReadBytes.
-	const keysPerRead = 100
-	for items := range slices.Chunk(tx.expiredItems, keysPerRead) {
+	// Each read waits for a commit. The reply for fallbackKeysPerRead keys is below txn.MaxReadBytes with any values.
+	const fallbackKeysPerRead = 100
+	keysPerRead := 1000
+	for offset := 0; offset < len(tx.expiredItems); {
+		items := tx.expiredItems[offset:min(offset+keysPerRead, len(tx.expiredItems))]
+		offset += len(items)
 		if !slices.ContainsFunc(items, func(item Item) bool { return item.ExpireTime <= tx.expiryCutoff }) {
 			continue
 		}
@@ -135,6 +138,10 @@ func (tx *Txn) checkExpiredItems(ctx context.Context) (expiryErr error) {
 		}
 		// A fresh read waits for the deletion of the keys that have expired by the sequencer's clock.
 		fresh, err := tx.db.backend.Read(ctx, ReadRequest{Keys: keys})
+		if errors.Is(err, ErrInvalidArgument) && len(items) > fallbackKeysPerRead {
+			offset, keysPerRead = offset-len(items), fallbackKeysPerRead
+			continue
+		}
 		if err != nil {
 			return tx.failAttempt(err)
 		}

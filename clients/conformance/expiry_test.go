@@ -14,6 +14,7 @@ import (
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/seqkvtest"
 	"github.com/seqkv/seqkv/test/history"
@@ -212,6 +213,116 @@ func TestAddDoesNotFailOnExpiredValue(t *testing.T) {
 				requireStatus(t, history.Committed, run(newPlan(step{Kind: string(history.Put), Key: "session", Value: "x"})))
 				requireStatus(t, expected, run(newPlan(newGet("player"), newAdd("session"), read)))
 			}
+		}
+	})
+}
+
+// refreshedDatabase rewrites the key "session" before each fresh read of it, and gives the rows of other reads a
+// deadline in the past.
+type refreshedDatabase struct {
+	*overdueDatabase
+	getNextValue func() string
+}
+
+func (d *refreshedDatabase) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
+	if request.HasReadVersion || string(request.Keys[0]) != "session" {
+		return d.overdueDatabase.Read(ctx, request)
+	}
+	put := txn.Mutation{Kind: txn.MutationPut, Key: request.Keys[0], Value: []byte(d.getNextValue())}
+	if _, err := d.Commit(ctx, &txn.Transaction{ID: d.NewID(), Mutations: []txn.Mutation{put}}); err != nil {
+		return nil, err
+	}
+	return d.DB.Read(ctx, request)
+}
+
+// countAddAttempts returns the attempts of an add that fails on the value 5, which is then refreshed with each of
+// values. Later refreshes write 0, on which the add succeeds.
+func countAddAttempts(t *testing.T, tested library, db *seqkv.DB, read step, values ...string) (int, history.Status) {
+	var refreshCount atomic.Int64
+	database := &refreshedDatabase{
+		overdueDatabase: &overdueDatabase{DB: db, expireTime: db.NewID().Time() - time.Hour.Microseconds()},
+		getNextValue: func() string {
+			if index := int(refreshCount.Add(1)) - 1; index < len(values) {
+				return values[index]
+			}
+			return "0"
+		},
+	}
+	run := tested.start(t, clientConfig{endpoints: []string{serve(t, tested, security.Policy{}, database)}})
+	requireStatus(t, history.Committed, run(newPlan(step{Kind: string(history.Put), Key: "session", Value: "5"})))
+	add := newAdd("session")
+	add.Max = new(int64(5))
+	finished := run(newPlan(newGet("player"), add, read))
+	require.NotNil(t, finished.Outcome, "%s: %s", finished.Reason, finished.Message)
+	return len(finished.Attempts), finished.Outcome.Status
+}
+
+func TestFailedAddOnRefreshedKeyIsNotRetried(t *testing.T) {
+	t.Parallel()
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		if !tested.usesRESP() {
+			t.Skip("the Go library evaluates its own adds")
+		}
+		db := seqkvtest.StartCluster(t).DB
+		for _, read := range []step{newGet("session"), {Kind: stepScan, Key: "s", End: "t"}} {
+			attemptCount, status := countAddAttempts(t, tested, db, read, "5")
+			require.Equal(t, history.ConditionFailed, status)
+			require.Equal(t, 1, attemptCount)
+			_, status = countAddAttempts(t, tested, db, read, "4")
+			require.Equal(t, history.Committed, status)
+		}
+	})
+}
+
+// The node does not know when the transaction began, and so cannot report a number that may have expired by then.
+func TestKnownIssueFailedAddOnChangingKeyIsRetried(t *testing.T) {
+	t.Parallel()
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		if !tested.usesRESP() {
+			t.Skip("the Go library evaluates its own adds")
+		}
+		var symptom error
+		attemptCount, status := countAddAttempts(t, tested, seqkvtest.StartCluster(t).DB, newGet("session"), "6", "7", "7")
+		require.Equal(t, history.ConditionFailed, status)
+		if attemptCount > 2 {
+			symptom = fmt.Errorf("the add took %d attempts, expected at most 2", attemptCount)
+		}
+		knownissue.ExpectFailure(t, "failed-add-on-changing-key", symptom)
+	})
+}
+
+// largeValueDatabase refuses a fresh read as if every key had been replaced with a value of the maximum size.
+type largeValueDatabase struct{ *overdueDatabase }
+
+func (d largeValueDatabase) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
+	if !request.HasReadVersion && len(request.Keys)*txn.MaxValueBytes > txn.MaxReadBytes {
+		return nil, store.ErrReadTooLarge
+	}
+	return d.overdueDatabase.Read(ctx, request)
+}
+
+func TestExpiredKeysAreCheckedInFewReads(t *testing.T) {
+	t.Parallel()
+	var puts []step
+	for index := range 1050 {
+		puts = append(puts, step{Kind: string(history.Put), Key: fmt.Sprintf("s%04d", index)})
+	}
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		db := seqkvtest.StartCluster(t).DB
+		for _, hasLargeValues := range []bool{false, true} {
+			database := &overdueDatabase{DB: db, expireTime: db.NewID().Time() - time.Hour.Microseconds()}
+			address, expectedReadCount := "", 2
+			if hasLargeValues {
+				address, expectedReadCount = serve(t, tested, security.Policy{}, largeValueDatabase{database}), 11
+			} else {
+				address = serve(t, tested, security.Policy{}, database)
+			}
+			run := tested.start(t, clientConfig{endpoints: []string{address}})
+			requireStatus(t, history.Committed, run(newPlan(puts...)))
+			finished := run(newPlan(newGet("player"), step{Kind: stepScan, Key: "s", End: "t", Limit: len(puts)}))
+			requireStatus(t, history.Committed, finished)
+			require.Empty(t, finished.Attempts[len(finished.Attempts)-1].Reads[1].Items)
+			require.LessOrEqual(t, int(database.freshReadCount.Load()), expectedReadCount)
 		}
 	})
 }

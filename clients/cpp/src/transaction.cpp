@@ -8,30 +8,36 @@ namespace seqkv {
 namespace internal {
 namespace {
 
-// The reply for so many keys is below the limit of a read.
-constexpr std::size_t kKeysPerExpiryCheck = 100;
+// Each check waits for a commit.
+constexpr std::size_t kKeysPerExpiryCheck = 1000;
+// The reply for so many keys is below the limit of a read with any values.
+constexpr std::size_t kFallbackKeysPerExpiryCheck = 100;
 
 // Passes result to on_end, or an error if the sequencer agrees that one of items has expired.
 void CheckExpired(const std::shared_ptr<NodeSet>& nodes, const std::shared_ptr<std::vector<Item>>& items, Result result,
-                  const Client::ResultCallback& on_end) {
+                  const Client::ResultCallback& on_end, std::size_t keys_per_check = kKeysPerExpiryCheck) {
   if (items->empty()) return on_end(std::move(result));
-  std::size_t offset = items->size() - std::min(items->size(), kKeysPerExpiryCheck);
+  std::size_t offset = items->size() - std::min(items->size(), keys_per_check);
   std::vector<std::string> keys;
   for (std::size_t index = offset; index < items->size(); ++index) keys.push_back((*items)[index].key);
   // A fresh read waits for the deletion of expired keys. It gets all, so that one retry is enough.
-  nodes->Call(
-      EncodeRead(keys), [nodes, items, offset, result = std::move(result), on_end](const Response& response) mutable {
-        if (response.error) return on_end({{}, response.error});
-        const std::vector<Reply>& fields = response.reply.elements;
-        for (std::size_t row = 0; offset + row < items->size(); ++row) {
-          if (fields.size() < 3 || fields[2].elements.size() <= 2 * row + 1 ||
-              fields[2].elements[2 * row + 1].number != (*items)[offset + row].version) {
-            result = {{}, Error{"SNAPSHOT_EXPIRED", "snapshot has a key that expired before the transaction", {}}};
-          }
-        }
-        items->resize(offset);
-        CheckExpired(nodes, items, std::move(result), on_end);
-      });
+  nodes->Call(EncodeRead(keys), [nodes, items, offset, result = std::move(result), on_end,
+                                 keys_per_check](const Response& response) mutable {
+    if (response.error && response.error->reason == "INVALID_ARGUMENT" &&
+        items->size() - offset > kFallbackKeysPerExpiryCheck) {
+      return CheckExpired(nodes, items, std::move(result), on_end, kFallbackKeysPerExpiryCheck);
+    }
+    if (response.error) return on_end({{}, response.error});
+    const std::vector<Reply>& fields = response.reply.elements;
+    for (std::size_t row = 0; offset + row < items->size(); ++row) {
+      if (fields.size() < 3 || fields[2].elements.size() <= 2 * row + 1 ||
+          fields[2].elements[2 * row + 1].number != (*items)[offset + row].version) {
+        result = {{}, Error{"SNAPSHOT_EXPIRED", "snapshot has a key that expired before the transaction", {}}};
+      }
+    }
+    items->resize(offset);
+    CheckExpired(nodes, items, std::move(result), on_end, keys_per_check);
+  });
 }
 
 }  // namespace

@@ -14,8 +14,10 @@ namespace Seqkv
     /// </summary>
     public sealed class Transaction
     {
-        // The reply for so many keys is below the limit of a read.
-        private const int KeysPerExpiryCheck = 100;
+        // Each check waits for a commit.
+        private const int KeysPerExpiryCheck = 1000;
+        // The reply for so many keys is below the limit of a read with any values.
+        private const int FallbackKeysPerExpiryCheck = 100;
 
         private readonly NodeSet nodes;
         // It precedes the first attempt.
@@ -211,18 +213,24 @@ namespace Seqkv
         {
             lock (writeLock) hasReturned = true;
             bool hasChanged = false;
-            for (int offset = 0; offset < expiredKeys?.Count; offset += KeysPerExpiryCheck)
+            for (int offset = 0, keysPerCheck = KeysPerExpiryCheck; offset < expiredKeys?.Count;)
             {
-                int count = Math.Min(KeysPerExpiryCheck, expiredKeys.Count - offset);
+                int count = Math.Min(keysPerCheck, expiredKeys.Count - offset);
                 // A fresh read waits for the deletion of expired keys. It gets all, so that one retry is enough.
                 var command = new Command().Add("SEQKV.READ").Add(count);
                 for (int index = 0; index < count; index++) command.Add(expiredKeys[offset + index].Key);
                 Response response = await nodes.CallAsync(command, cancellation).ConfigureAwait(false);
+                if (response.Error?.Reason == "INVALID_ARGUMENT" && count > FallbackKeysPerExpiryCheck)
+                {
+                    keysPerCheck = FallbackKeysPerExpiryCheck;
+                    continue;
+                }
                 if (response.Error != null) return response.Error;
                 for (int index = 0; index < count; index++)
                 {
                     hasChanged |= response.Reply[2][2 * index + 1].Number != expiredKeys[offset + index].Version;
                 }
+                offset += count;
             }
             const string message = "snapshot has a key that expired before the transaction";
             return hasChanged ? new SeqkvException("SNAPSHOT_EXPIRED", message) : null;

@@ -11,8 +11,10 @@ from ._nodes import NodeSet, RefusedError, UnansweredError
 from ._reads import decode_items, decode_page, encode_keys, encode_scan
 from ._types import Error, Item, Outcome, OutcomeError, OutcomeUnknownError, Page, Status, decode_outcome
 
-# The reply for so many keys is below the limit of a read.
-KEYS_PER_EXPIRY_CHECK = 100
+# Each check waits for a commit.
+KEYS_PER_EXPIRY_CHECK = 1000
+# The reply for so many keys is below the limit of a read with any values.
+FALLBACK_KEYS_PER_EXPIRY_CHECK = 100
 
 
 def convert_to_milliseconds(seconds: float) -> int:
@@ -207,14 +209,19 @@ class Transaction:
     def _check_expired(self) -> None:
         """Fails an attempt that sends no commit if the sequencer agrees that a recorded key has expired."""
         recorded = list(self._expired_versions.items())
-        try:
-            for offset in range(0, len(recorded), KEYS_PER_EXPIRY_CHECK):
-                chunk = dict(recorded[offset : offset + KEYS_PER_EXPIRY_CHECK])
+        offset, keys_per_check = 0, KEYS_PER_EXPIRY_CHECK
+        while offset < len(recorded):
+            chunk = dict(recorded[offset : offset + keys_per_check])
+            try:
                 # A fresh read waits for the deletion of expired keys. It gets all, so that one retry is enough.
                 if self._nodes.call(["SEQKV.READ", len(chunk), *chunk])[2][1::2] != list(chunk.values()):
                     self._error = Error("SNAPSHOT_EXPIRED", "snapshot has a key that expired before the transaction")
-        except Error as error:
-            self._error = error
+                offset += len(chunk)
+            except Error as error:
+                if error.reason != "INVALID_ARGUMENT" or len(chunk) <= FALLBACK_KEYS_PER_EXPIRY_CHECK:
+                    self._error = error
+                    return
+                keys_per_check = FALLBACK_KEYS_PER_EXPIRY_CHECK
 
     def _run(self, function: Callable[["Transaction"], object]) -> Outcome | Error:
         """Runs `function` and commits. A failed read takes precedence over what `function` did about it."""
