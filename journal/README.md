@@ -243,6 +243,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Unlimited retries were off, and a handler's TimeoutError was swallowed](library-timeout-values.md)
 - [Links under stale DNS led to the wrong store for good (outage-3)](link-to-the-wrong-store.md)
 - [Long reservations deferred too many writes](long-reservation-limit.md)
+- [A lossy recovery during an upgrade used versions again](lossy-recovery-during-upgrade.md)
 - [A block that all copies have lost affects other work (partly fixed)](lost-block-affects-other-work.md)
 - [A lost request to resend waits for the timer (suspect-31)](lost-resend-request.md)
 - [A running majority waits for a missing store (suspect-20, suspect-27)](majority-waits-for-missing-store.md)
