@@ -1,6 +1,6 @@
 # A lossy recovery during an upgrade used versions again
 
-second-store-1. Found by an independent model-run test of the bundled store.
+Found by an independent model-run test of the bundled store.
 
 **Symptom.** One store was upgraded and started on an old copy or an empty directory, one was lost, and the third ran 90a87b3 and was behind. If that one won the election, `cluster recover` exited with 0, version 2 followed 51, and an acknowledged ID got `STATUS_ABORTED`.
 

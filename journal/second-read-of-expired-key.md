@@ -14,7 +14,7 @@ suspect-16. Found by an independent model-run test of expiry.
 
 **Fix.** The attempt above moved its cutoff with each retry. A library knows when its first attempt began, so it records only the keys that had expired 250 ms before that, the error of the expiry clock. If the attempt sends no commit, because it only reads or its function fails, fresh reads of those keys wait for their deletion, and the transaction is retried. For Python, C# and C++, a RESP reply with an expired row has the expiry clock as one more element. The libraries of 90a87b3 ignore it, and with its nodes the new libraries work as before. With 2,000 expiries per second in a range, 2,286 of 2,286 transactions over it needed one attempt. The TypeScript example reads only once per attempt.
 
-**Regressions of the first fix, for Go.** It failed the attempt at the first expired key, so 20 such keys took 21 attempts, also in a transaction that writes (fix-core-1, found by an independent model-run test of recent fixes). They now take 2. It also took its cutoff from a scan, which has no lag of the expiry clock over gRPC, and then retried for a live key that had changed. The fresh read now corrects the cutoff.
+**Regressions of the first fix, for Go.** It failed the attempt at the first expired key, so 20 such keys took 21 attempts, also in a transaction that writes (found by an independent model-run test of recent fixes). They now take 2. It also took its cutoff from a scan, which has no lag of the expiry clock over gRPC, and then retried for a live key that had changed. The fresh read now corrects the cutoff.
 
 **Own adds.** Over RESP, a read after the transaction's own `add` got `CONDITION_FAILED` from an expired value. The node now checks that key itself, at the cost of one more read per such failure. If the add succeeds, its row has version 0 and is not recorded. The commit is checked, but a function that fails because of that sum is not retried. `TestKnownIssueFailureAfterAddOnExpiredValueIsNotRetried` shows it.
 

@@ -1,6 +1,6 @@
 # Suspected bugs without a test
 
-Models noted these while reading the code or in runs under load. None is diagnosed.
+Models noted these while reading the code or in runs under load.
 
 - A store whose log reads hang stays ready, and can be elected again.
 - A mounted snapshot of an archive's volume counts as a rename while the original is unmounted, so `erase` may give the original a gap.
@@ -14,3 +14,5 @@ Models noted these while reading the code or in runs under load. None is diagnos
 - Moves may hang after all copies have lost a block, if the leaving store is undamaged.
 - Some calls of a stock gRPC client reached their deadline of 8 s during layout changes under faults.
 - In an overload of JSON requests, some HTTP errors had empty bodies.
+- If a missing queue replica returns during `cluster recover`, the command can exit with 7 although the cluster is healthy.
+- With 300 ms per read of the log on both peers, a restarted store made no progress for 60 s.
