@@ -54,9 +54,14 @@ func startSlowLink(listener net.Listener, target string, transferTime time.Durat
 			_ = node.Close()
 		}()
 		buffer := make([]byte, 16<<10)
+		// delay is negative after a late wake-up, so that scheduling latency does not accumulate in the transfer time.
+		var delay time.Duration
 		for count, err := node.Read(buffer); err == nil; count, err = node.Read(buffer) {
 			_, _ = conn.Write(buffer[:count])
-			time.Sleep(transferTime * time.Duration(count) / largeReplyBytes)
+			delay += transferTime * time.Duration(count) / largeReplyBytes
+			start := time.Now()
+			time.Sleep(delay)
+			delay -= time.Since(start)
 		}
 	}
 	go func() {
