@@ -96,7 +96,7 @@ func (a *Archiver) writeParts(ctx context.Context, base *manifest) error {
 	startPart := func(request *pb.PageRequest) {
 		group.Go(func() error {
 			return retry(ctx, "read a part of the base", func() error {
-				result, err := a.writePart(ctx, base.Directory, request, limiter)
+				result, err := a.writePart(ctx, base.Directory, base.Start.Time, request, limiter)
 				if err == nil {
 					results <- result
 				}
@@ -137,7 +137,7 @@ func (a *Archiver) writeParts(ctx context.Context, base *manifest) error {
 
 // writePart writes the first pages of request. The name is random, so another archiver cannot replace the part.
 func (a *Archiver) writePart(
-	ctx context.Context, directory string, request *pb.PageRequest, limiter *rate.Limiter,
+	ctx context.Context, directory string, baseStartTime int64, request *pb.PageRequest, limiter *rate.Limiter,
 ) (partResult, error) {
 	result := partResult{request: request, name: path.Join(directory, partPrefix+rand.Text())}
 	a.partStarts.Store(&result, a.archived.Load().Sequence)
@@ -162,7 +162,7 @@ func (a *Archiver) writePart(
 	if err != nil && !errors.Is(err, errPartFull) {
 		return result, err
 	}
-	return result, a.putRows(ctx, result.name, a.encodeObject(result.name, records), minVersion)
+	return result, a.putRows(ctx, result.name, a.encodeObject(result.name, records), minVersion, baseStartTime)
 }
 
 // splitRange returns ranges that cover request, which may be nil: two if maySplit and it has a midpoint.

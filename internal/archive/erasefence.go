@@ -91,7 +91,8 @@ func (a *Archiver) loadFence(ctx context.Context) (uint64, error) {
 }
 
 // putRows writes a segment or a part, whose rows were current at minVersion or later, unless that would undo an erasure.
-func (a *Archiver) putRows(ctx context.Context, name string, data []byte, minVersion uint64) error {
+// retentionStart is the time of the end of the segment, or of the start of the base.
+func (a *Archiver) putRows(ctx context.Context, name string, data []byte, minVersion uint64, retentionStart int64) error {
 	a.fence.activeVersions.Store(&minVersion, nil)
 	defer a.fence.activeVersions.Delete(&minVersion)
 	checkFence := func() error {
@@ -101,7 +102,7 @@ func (a *Archiver) putRows(ctx context.Context, name string, data []byte, minVer
 		}
 		return err
 	}
-	trackedContext := objectstore.WithWriteTracker(ctx, &a.writer)
+	trackedContext := objectstore.WithWriteTracker(ctx, rowWriteTracker{&a.writer, retentionStart})
 	return recordWrite(name, data, objectstore.CreateObject(trackedContext, a.objects, name, data, checkFence))
 }
 

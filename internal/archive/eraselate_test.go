@@ -14,7 +14,6 @@ import (
 
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/archive/objectstore/s3test"
-	"github.com/seqkv/seqkv/internal/knownissue"
 )
 
 // An erasure does not wait for a process without a record, so that must read the fence after writing its record.
@@ -38,7 +37,7 @@ func TestRowsAreFencedIfErasurePrecedesRecordOfWriter(t *testing.T) {
 	result := make(chan error, 1)
 	go func() {
 		defer reportPause()
-		result <- a.putRows(t.Context(), "log/1", []byte("hidden"), 1)
+		result <- a.putRows(t.Context(), "log/1", []byte("hidden"), 1, a.cluster.Now())
 	}()
 	<-paused.Done()
 	require.NoError(t, fenceArchive(t, objects, 2).WaitForWriters(t.Context(), 2, 0, io.Discard))
@@ -56,8 +55,8 @@ type offsetClockCluster struct {
 func (c *offsetClockCluster) Now() int64 { return c.Cluster.Now() + c.offset.Microseconds() }
 
 // checkLatePutAfterRetention returns an error if a PUT undoes an erasure. The PUT is sent writerLag after its segment
-// has left a retention of zero, and is executed shortly before it expires.
-func checkLatePutAfterRetention(t *testing.T, writerLag time.Duration) (symptom error) {
+// has left a retention of zero, and is executed shortly before it expires. waitErr is set if the erasure waits for it.
+func checkLatePutAfterRetention(t *testing.T, writerLag time.Duration) (waitErr, symptom error) {
 	source := startCluster(t)
 	server, objects := openMockBucket(t)
 	clock := &offsetClockCluster{Cluster: source.client}
@@ -74,13 +73,18 @@ func checkLatePutAfterRetention(t *testing.T, writerLag time.Duration) (symptom 
 
 	clock.offset += writerLag
 	delayFirstPut(server, name)
-	require.NoError(t, a.putRows(t.Context(), name, data, secretVersion))
+	s, _ := parseSegmentName(name)
+	require.NoError(t, a.writeSegment(t.Context(), s, data))
 	a.writer.release(t.Context())
-	clock.offset += objectstore.RequestLifetime - time.Second
+	clock.offset += objectstore.RequestLifetime - time.Minute
 	require.NoError(t, a.expireOlderBases())
 	eraser := fenceArchive(t, objects, version)
 	eraser.Now = clock.Now
-	require.NoError(t, eraser.WaitForWriters(t.Context(), version, 0, io.Discard))
+	if waitErr = eraser.WaitForWriters(t.Context(), version, 0, io.Discard); waitErr != nil {
+		require.Equal(t, 1, server.ApplyDelayedRequests())
+		clock.offset += time.Minute + time.Second
+		require.NoError(t, eraser.WaitForWriters(t.Context(), version, 0, io.Discard))
+	}
 	_, err = eraser.EraseRows(t.Context(), secretRanges, version, io.Discard)
 	require.NoError(t, err)
 	require.Zero(t, countObjectsWith(t, objects, "hidden"))
@@ -92,15 +96,48 @@ func checkLatePutAfterRetention(t *testing.T, writerLag time.Duration) (symptom 
 	clock.offset += minBucketRetention
 	require.NoError(t, a.expireOlderBases())
 	require.ErrorIs(t, objects.CheckExists(t.Context(), name), fs.ErrNotExist)
-	return symptom
+	return waitErr, symptom
 }
 
 func TestRetentionKeepsSegmentUntilItsPutsHaveExpired(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkLatePutAfterRetention(t, 0))
+	waitErr, symptom := checkLatePutAfterRetention(t, 0)
+	require.NoError(t, symptom)
+	require.NoError(t, waitErr)
 }
 
-func TestKnownIssueLatePutOfExpiredSegmentUndoesErasure(t *testing.T) {
+func TestErasureWaitsForPutOfSegmentThatRetentionMayDelete(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "late-put-of-expired-segment", checkLatePutAfterRetention(t, minBucketRetention))
+	for _, writerLag := range []time.Duration{objectstore.RequestLifetime + 2*time.Minute, minBucketRetention} {
+		t.Run(writerLag.String(), func(t *testing.T) {
+			t.Parallel()
+			waitErr, symptom := checkLatePutAfterRetention(t, writerLag)
+			require.NoError(t, symptom)
+			require.ErrorContains(t, waitErr, "got no answer")
+		})
+	}
+}
+
+func TestErasureWaitsForPutOfPartOnlyIfRetentionMayDeleteIt(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t)
+	for _, baseAge := range []time.Duration{0, objectstore.RequestLifetime} {
+		server, objects := openMockBucket(t)
+		clock := &offsetClockCluster{Cluster: source.client}
+		a := NewArchiver(clock, objects, testConfig)
+		require.NoError(t, a.findStart(t.Context()))
+		clock.offset = baseAge + time.Second
+		delayFirstPut(server, baseDirectory)
+		base := newManifest(*a.archived.Load(), clock.Now())
+		base.Pending = base.Pending[:1]
+		require.NoError(t, a.writeParts(t.Context(), base))
+		a.writer.release(t.Context())
+		eraser := fenceArchive(t, objects, 1)
+		eraser.Now = clock.Now
+		if err := eraser.WaitForWriters(t.Context(), 1, 0, io.Discard); baseAge == 0 {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "got no answer")
+		}
+	}
 }

@@ -120,7 +120,7 @@ func (a *Archiver) writeSegment(ctx context.Context, s segment, data []byte) err
 	defer context.AfterFunc(ctx, func() { wakeup.Sleep(writeContext, lastWriteTimeout); cancel() })()
 	var truncation error
 	err := retry(ctx, "write a segment", func() error {
-		err := a.putRows(writeContext, s.getName(), data, s.start.Version)
+		err := a.putRows(writeContext, s.getName(), data, s.start.Version, s.end.Time)
 		if errors.Is(err, errFenced) {
 			truncation, err = txn.ErrHistoryTruncated.Withf("%w", err), nil
 		}

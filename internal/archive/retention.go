@@ -17,8 +17,8 @@ const (
 	deletionRetryDelay = 10 * time.Second
 	// maxDeletionFailures in a row end one attempt to delete a base or the log.
 	maxDeletionFailures = 100
-	// minBucketRetention keeps an object until each PUT of it has expired, because an erasure does not wait for a PUT
-	// whose object exists. The second RequestLifetime allows for the lag of its writer.
+	// minBucketRetention keeps an object until the PUTs of its first RequestLifetime have expired, so that an erasure
+	// need not wait for those if the object exists. See rowWriteTracker.
 	minBucketRetention = 2 * objectstore.RequestLifetime
 )
 

@@ -109,6 +109,20 @@ func (w *writerRegistration) WithdrawUnansweredWrites(absentName string, enforce
 	}
 }
 
+// IsObjectRetained returns false, because only a rowWriteTracker knows the age of its object.
+func (*writerRegistration) IsObjectRetained() bool { return false }
+
+// rowWriteTracker is the objectstore.WriteTracker of one segment or part.
+type rowWriteTracker struct {
+	*writerRegistration
+	// retentionStart is a cluster time before which no base ends that lets the retention delete the object.
+	retentionStart int64
+}
+
+func (t rowWriteTracker) IsObjectRetained() bool {
+	return t.now()+objectstore.RequestLifetime.Microseconds() < t.retentionStart+minBucketRetention.Microseconds()
+}
+
 func (w *writerRegistration) getUnansweredDeadline() (latest int64) {
 	for _, deadline := range w.unansweredDeadlines {
 		latest = max(latest, deadline)

@@ -88,7 +88,7 @@ func TestErasureWaitsForBucketWriterThatNoStoreKnows(t *testing.T) {
 	a := NewArchiver(disconnectedCluster{}, objects, testConfig)
 	a.clusterID = "00000000-0000-0000-0000-000000000001"
 	require.NoError(t, a.claimDestination(t.Context()))
-	require.NoError(t, a.putRows(t.Context(), "log/1", nil, 1))
+	require.NoError(t, a.putRows(t.Context(), "log/1", nil, 1, a.cluster.Now()))
 	// The archiver is paused in another putRows.
 	activeVersion := new(uint64(1))
 	a.fence.activeVersions.Store(activeVersion, nil)
@@ -100,7 +100,7 @@ func TestErasureWaitsForBucketWriterThatNoStoreKnows(t *testing.T) {
 	require.ErrorContains(t, eraser.WaitForWriters(ctx, 2, fencePollInterval*3/2, io.Discard), "has not confirmed")
 	a.fence.activeVersions.Delete(activeVersion)
 	require.NoError(t, eraser.WaitForWriters(ctx, 2, time.Minute, io.Discard))
-	require.ErrorIs(t, a.putRows(ctx, "log/2", nil, 1), errFenced)
+	require.ErrorIs(t, a.putRows(ctx, "log/2", nil, 1, a.cluster.Now()), errFenced)
 
 	require.ErrorContains(t, eraser.WaitForWriters(ctx, 3, 0, io.Discard), "has not confirmed")
 	a.writer.release(ctx)
@@ -113,7 +113,7 @@ func startBucketWriter(t *testing.T) (*s3test.Server, *Archiver) {
 	a := NewArchiver(disconnectedCluster{}, objects, testConfig)
 	a.clusterID = "00000000-0000-0000-0000-000000000001"
 	require.NoError(t, a.claimDestination(t.Context()))
-	require.NoError(t, a.putRows(t.Context(), "log/1", nil, 1))
+	require.NoError(t, a.putRows(t.Context(), "log/1", nil, 1, a.cluster.Now()))
 	return server, a
 }
 
@@ -132,7 +132,7 @@ func TestLaterRepetitionEndsWaitForUnansweredPut(t *testing.T) {
 				cancel()
 				return s3test.Unavailable
 			})
-			require.Error(t, a.putRows(ctx, name, nil, 2))
+			require.Error(t, a.putRows(ctx, name, nil, 2, a.cluster.Now()))
 			cancel()
 		}
 		server.SetFaults(func(string, string) s3test.Fault { return s3test.None })
@@ -143,7 +143,7 @@ func TestLaterRepetitionEndsWaitForUnansweredPut(t *testing.T) {
 		}
 		for _, name := range names {
 			require.ErrorContains(t, checkWriters(), "got no answer")
-			require.NoError(t, a.putRows(t.Context(), name, nil, 2))
+			require.NoError(t, a.putRows(t.Context(), name, nil, 2, a.cluster.Now()))
 		}
 		if ignoresConditions {
 			require.ErrorContains(t, checkWriters(), "got no answer")
@@ -161,7 +161,7 @@ func releaseBeforeLatePut(t *testing.T, ignoresConditions bool) error {
 	a.clusterID = "00000000-0000-0000-0000-000000000001"
 	require.NoError(t, a.claimDestination(t.Context()))
 	delayFirstPut(server, writerDirectory)
-	require.NoError(t, a.putRows(t.Context(), "log/1", nil, 1))
+	require.NoError(t, a.putRows(t.Context(), "log/1", nil, 1, a.cluster.Now()))
 	a.writer.release(t.Context())
 	eraser := fenceArchive(t, objects, 2)
 	require.NoError(t, eraser.WaitForWriters(t.Context(), 2, 0, io.Discard))
@@ -245,5 +245,5 @@ func TestUnreadableFenceStopsOnlyEarlierRows(t *testing.T) {
 	a := NewArchiver(source.client, badSectorStore{objects}, testConfig)
 	runArchiver(t, a)
 	waitForVersion(t, objects, source.put("other", "later").Version)
-	require.ErrorIs(t, a.putRows(t.Context(), "log/1", nil, 2), errFenced)
+	require.ErrorIs(t, a.putRows(t.Context(), "log/1", nil, 2, a.cluster.Now()), errFenced)
 }

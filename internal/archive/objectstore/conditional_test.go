@@ -126,6 +126,8 @@ func (c *countingTracker) RecordUnansweredWrite(string) { c.unansweredCount++ }
 
 func (*countingTracker) WithdrawUnansweredWrites(string, func() bool) {}
 
+func (*countingTracker) IsObjectRetained() bool { return true }
+
 func TestProbeOfConditionsRepeatsFailedRequests(t *testing.T) {
 	t.Parallel()
 	var requestCount atomic.Int64

@@ -32,6 +32,9 @@ type WriteTracker interface {
 	// WithdrawUnansweredWrites forgets the attempts that were recorded for absentName, which now exists, if
 	// enforcesConditions returns true. It calls that only if there are any.
 	WithdrawUnansweredWrites(absentName string, enforcesConditions func() bool)
+	// IsObjectRetained reports whether the object of CreateObject, if it exists, stays for another RequestLifetime.
+	// A deletion makes the condition of an unanswered attempt true again.
+	IsObjectRetained() bool
 }
 
 type (
@@ -105,6 +108,9 @@ func (b *bucket) putTracked(
 	}
 	isConditionFalse := (absentName != "" || options.Header().Get("If-Match") != "") &&
 		checkErr == nil && (err == nil || isPreconditionFailed(err))
+	if isTracked && absentName != "" && !tracker.IsObjectRetained() {
+		isConditionFalse = false
+	}
 	if state.isUnanswered && (!isConditionFalse || !b.enforcesConditions(ctx)) {
 		tracker.RecordUnansweredWrite(absentName)
 	} else if isTracked && isConditionFalse && absentName != "" {
