@@ -40,8 +40,9 @@ func (r *repository) ensureID(ctx context.Context, location string) (string, err
 	}
 	isAlias := func(known string) bool { return isSameDirectory(known, location) }
 	stamp := readDirectoryStamp(location)
-	// A snapshot of the volume has the same stamp, but its original still exists.
-	if stamp != "" && stamp == stored.DirectoryStamp && !slices.ContainsFunc(stored.Locations, mayExist) {
+	// A snapshot of the volume has the same stamp, but its original still exists, or was on another file system.
+	mayBeOriginal := func(known string) bool { return mayExist(known) || !isSameFileSystem(known, location) }
+	if stamp != "" && stamp == stored.DirectoryStamp && !slices.ContainsFunc(stored.Locations, mayBeOriginal) {
 		stored.Locations = nil
 	}
 	if stored.ID == "" || (len(stored.Locations) > 0 && !slices.ContainsFunc(stored.Locations, isAlias)) {
@@ -64,6 +65,15 @@ func readDirectoryStamp(location string) string {
 func mayExist(path string) bool {
 	_, err := os.Stat(path)
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// isSameFileSystem reports whether the nearest existing ancestor of absentPath is on the file system of path.
+func isSameFileSystem(absentPath, path string) bool {
+	for !mayExist(absentPath) && absentPath != filepath.Dir(absentPath) {
+		absentPath = filepath.Dir(absentPath)
+	}
+	deviceID := platform.ReadDeviceID(path)
+	return deviceID != 0 && deviceID == platform.ReadDeviceID(absentPath)
 }
 
 func (r *repository) putIdentity(ctx context.Context, stored identity, location string) error {

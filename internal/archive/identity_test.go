@@ -68,6 +68,20 @@ func TestRenamedDirectoryKeepsArchiveID(t *testing.T) {
 	require.NotEqual(t, originalID, loadID(third), "it may be a snapshot of the recorded location")
 }
 
+// The directory has the stamp of its original, whose mount point is on another file system and is now empty.
+func TestSnapshotOfUnmountedVolumeGetsNewArchiveID(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	if platform.ReadBirthTime(directory) == 0 {
+		t.Skip("the file system reports no creation time")
+	}
+	objects, err := objectstore.Open(directory, objectstore.BucketOptions{})
+	require.NoError(t, err)
+	original := identity{ID: "original", DirectoryStamp: readDirectoryStamp(directory)}
+	require.NoError(t, (&repository{objects: objects, clusterID: "cluster"}).putIdentity(t.Context(), original, "/proc/volume/archive"))
+	require.NotEqual(t, original.ID, requireArchiveID(t, objects, directory))
+}
+
 func TestArchiversOnDifferentMachinesShareArchiveID(t *testing.T) {
 	t.Parallel()
 	source, objects := startCluster(t), openDirectory(t)

@@ -16,3 +16,12 @@ func ReadBirthTime(path string) int64 {
 	}
 	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
 }
+
+// ReadDeviceID returns the device of the file system that has the file at path, or zero if that is unknown.
+func ReadDeviceID(path string) uint64 {
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, 0, &status) != nil {
+		return 0
+	}
+	return unix.Mkdev(status.Dev_major, status.Dev_minor)
+}
