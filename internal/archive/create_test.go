@@ -67,6 +67,14 @@ func TestKnownIssueStreamedBackupFailsAtDamagedCopy(t *testing.T) {
 	knownissue.ExpectFailure(t, "streamed-backup-damaged-copy", err)
 }
 
+func TestKnownIssueStreamedBackupFailsIfItsStoreIsLost(t *testing.T) {
+	_, err := Write(t.Context(), &silentSource{damagedSource{fixedSource: newFixedSource()}}, io.Discard, 0, io.Discard)
+	if err != nil {
+		require.ErrorIs(t, err, txn.ErrUnavailable)
+	}
+	knownissue.ExpectFailure(t, "streamed-backup-lost-store", err)
+}
+
 // syncFailingFileSystem fails the syncs of directories after the first successCount.
 type syncFailingFileSystem struct {
 	vfs.FS

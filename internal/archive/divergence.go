@@ -10,7 +10,8 @@ import (
 )
 
 // errDiverged stops an Archiver. Objects are named by sequence, so one archive cannot have both histories.
-var errDiverged = errors.New("the archive has commits that the cluster has lost, as happens in a forced recovery")
+var errDiverged = errors.New(
+	"the archive has batches that the cluster has lost, with or without commits, as happens in a forced recovery")
 
 func newDivergenceError(archived Position) error {
 	return fmt.Errorf("%w: it ends at %s; keep it, and use a new destination", errDiverged, archived)

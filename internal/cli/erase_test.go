@@ -7,10 +7,14 @@ import (
 	"regexp"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/archive"
+	"github.com/seqkv/seqkv/internal/erase"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/seqkvtest"
 )
 
@@ -76,4 +80,16 @@ func TestEraseRefusesBadInputBeforeItDeletes(t *testing.T) {
 		require.Contains(t, stderr, expected)
 	}
 	require.Equal(t, "value\n", requireSuccess(t, "get", "alice/1", "--endpoint", cluster.Endpoint))
+}
+
+func TestDefaultTimeoutOfErasureCoversLongestWait(t *testing.T) {
+	t.Parallel()
+	match := regexp.MustCompile(`--timeout duration .*\(default (\w+)\)`).FindStringSubmatch(requireSuccess(t, "erase", "--help"))
+	require.NotNil(t, match)
+	timeout, err := time.ParseDuration(match[1])
+	require.NoError(t, err)
+	require.Equal(t, 20*time.Minute, timeout, "the documented default")
+	const margin = time.Minute
+	require.Greater(t, timeout, archive.MaxWriterWait+margin, "a killed archiver of a bucket")
+	require.Greater(t, timeout, store.DefaultFeedRetention+erase.DefaultWatchDelay+margin, "a stopped archiver")
 }
