@@ -18,7 +18,9 @@ The figures are unready samples of about 350, in single runs on SeaweedFS.
 | Also update the lag before the write | 0 | 2 | 48 |
 | The fix | 0 | 15 | 0 |
 
-With both at 0.3 s, two of six runs had 33 unready samples, as did two of four with unconditional heads (34 and 42). In the one that was traced, both archivers wrote the same segment, and the refusal of the second PUT took 2.3 s. Whether the server or the test's proxy delayed it is unknown.
+With both at 0.3 s, two of six runs had 33 unready samples, as did two of four with unconditional heads (34 and 42). In the one that was traced, both archivers wrote the same segment, and the refusal of the second PUT took 2.3 s. The server causes that: without a proxy or an archiver, 12 of 15 pairs of simultaneous conditional PUTs of one name had a request of over 0.9 s, mostly a refusal after 2.0 s. With different names, only one of 600 requests was that slow.
+
+**Still open.** An archiver measures its lag by its own writes, so that delay can make it unready while the other one keeps the archive current: `TestKnownIssueSlowArchiverIsUnreadyAlthoughArchiveIsCurrent`. No fix was attempted, because the alert errs on the safe side.
 
 **Tests.** `TestArchiverKeepsRecentHeadOfAnotherArchiver` and `TestLagExcludesWriteOfHeadInProgress` fail without the fix.
 

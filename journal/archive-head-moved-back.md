@@ -10,7 +10,7 @@ Found by intermittent failures of `TestBucketRestoresByTimeAndRefusesDamage` in 
 
 In a directory, a delayed write of one archiver could replace that of another. A writer now syncs its temporary file, removes the files of other writers that have got as far, reads the head, and renames its file unless that head is later. A writer whose file was removed starts again. A lock was rejected, because a paused archiver would block the other.
 
-**Limit.** A server that ignores or refuses conditions can still move the head back. A running archiver corrects that within a second, even on an idle cluster (`TestIdleArchiverRaisesLoweredHead`), so it lasts only if all have stopped: `TestKnownIssueLatePutWithoutConditionsLowersHead`. No fix is possible with one `head`, because the request then takes effect after its sender is gone, and the server checks nothing. Heads with a name per position would avoid it, at the cost of a new format and a listing for each read. An archiver of an earlier release can lower the head anywhere.
+**Limit.** A server that ignores or refuses conditions can still move the head back. A running archiver corrects that within a second, even on an idle cluster (`TestIdleArchiverRaisesLoweredHead`), so it lasts only if all have stopped: `TestKnownIssueLatePutWithoutConditionsLowersHead`. No fix is possible with one `head`, because the request then takes effect after its sender is gone, and the server checks nothing. Heads with a name per position would avoid it, at the cost of a new format and a listing for each read. An archiver of an earlier release can lower the head anywhere: `TestKnownIssueLatePutOfEarlierReleaseLowersHead`.
 
 **Rejected.** Letting the test wait until the server accepts writes hides the bug.
 

@@ -8,6 +8,8 @@ Found by an independent model-run test of backups.
 
 **Fix.** The client reports them as `UNAVAILABLE`. Errors of the output, such as a full disk, stay as they are and are not repeated.
 
+**Limit.** `backup --output -` cannot take back what it has written, so it fails: `TestKnownIssueStreamedBackupFailsIfItsStoreIsLost`.
+
 **Test.** `TestBackupReportsOnlyFailedConnectionAsUnavailable` fails without the fix.
 
 **Cost.** A backup that fails for a lost connection exits with 7 instead of 1.

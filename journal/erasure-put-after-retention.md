@@ -8,10 +8,14 @@ Found by an independent model-run test of backups.
 
 **Fix.** In a bucket the retention is at least 30 minutes: 15 for which a request is valid, and 15 for the lag of its writer. The archiver that deletes applies this, so it also covers the PUTs of other processes.
 
+**That was incomplete.** A writer that was over 15 minutes behind could still send a PUT that outlived its object.
+
+**Second fix.** The base that lets the retention delete a segment ends after that segment, and the one that replaces a base ends after that base's start. A writer therefore reports each unanswered PUT unless that end or start is less than 15 minutes old, whatever the repetition has done. It assumes the shortest retention, because another archiver may have it.
+
 **Rejected, by reasoning.** An archiver with a short retention could report every unanswered PUT. Each one would then delay erasures by 15 minutes, and the PUTs of a second archiver with a longer retention would not be covered.
 
-**Still open.** A PUT that is sent in the last 15 minutes of its object's retention, or later. Its writer is then at least 15 minutes behind a complete base, and with the default retention almost 7 days. No fix was attempted. One could report every unanswered PUT of old rows, at the cost of slower erasures after each long base. An archiver of an earlier release also still deletes after its own `--retention`.
+**Assumption.** Only archivers of this release delete rows. One of an earlier release deletes after its own `--retention`, which may be below 30 minutes.
 
-**Tests.** `TestRetentionKeepsSegmentUntilItsPutsHaveExpired` fails without the fix. `TestKnownIssueLatePutOfExpiredSegmentUndoesErasure` shows the open case.
+**Tests.** `TestRetentionKeepsSegmentUntilItsPutsHaveExpired` fails without the first fix. `TestErasureWaitsForPutOfSegmentThatRetentionMayDelete` and `TestErasureWaitsForPutOfPartOnlyIfRetentionMayDeleteIt` fail without the second.
 
-**Cost.** A bucket with a shorter `--retention` keeps 30 minutes of bases and log.
+**Cost.** A bucket with a shorter `--retention` keeps 30 minutes of bases and log. An unanswered PUT delays erasures for 15 minutes if it follows a long outage, or belongs to a base that has run for over 15 minutes or started on an idle cluster.

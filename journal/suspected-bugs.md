@@ -3,13 +3,8 @@
 Models noted these while reading the code or in runs under load.
 
 - A store whose log reads hang stays ready, and can be elected again.
-- A mounted snapshot of an archive's volume counts as a rename while the original is unmounted, so `erase` may give the original a gap.
 - `cluster remove` takes a store that has not reported since the controller's start for one with disk space.
-- With two archivers at 0.3 s from their bucket, one was sometimes unready for 4 s.
-- An archiver reported lost commits after a forced recovery that probably discarded only an empty batch.
-- `restore --verify-only` reported one false gap in 762 runs beside archivers of two releases.
 - An import had conflicts without other writers.
-- `restore` could not connect at a round trip of 0.8 s.
 - Two of about 150 failovers in clusters of two releases added 0.4 s to the lag of the expiry clock.
 - Moves may hang after all copies have lost a block, if the leaving store is undamaged.
 - Some calls of a stock gRPC client reached their deadline of 8 s during layout changes under faults.
