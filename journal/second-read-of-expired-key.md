@@ -16,13 +16,13 @@ suspect-16. Found by an independent model-run test of expiry.
 
 **Regressions of the first fix, for Go.** It failed the attempt at the first expired key, so 20 such keys took 21 attempts, also in a transaction that writes (found by an independent model-run test of recent fixes). They now take 2. It also took its cutoff from a scan, which has no lag of the expiry clock over gRPC, and then retried for a live key that had changed. The fresh read now corrects the cutoff.
 
-**Own adds.** Over RESP, a read after the transaction's own `add` got `CONDITION_FAILED` from an expired value. The node now checks that key itself, at the cost of one more read per such failure. If the add succeeds, its row has version 0 and is not recorded. The commit is checked, but a function that fails because of that sum is not retried. `TestKnownIssueFailureAfterAddOnExpiredValueIsNotRetried` shows it.
+**Own adds.** Over RESP, a read after the transaction's own `add` got `CONDITION_FAILED` from an expired value. The node now checks that key itself, at the cost of one more read per such failure. For an add that succeeds, see [own-add-on-expired-value.md](own-add-on-expired-value.md).
 
 **Regressions of the second fix.** Both were found by an independent model-run test of the libraries.
 
 - The node took any new version for an expiry, so a failed add on a key that is refreshed took 15 attempts and ended with `SNAPSHOT_EXPIRED`. It now keeps the outcome if the same add fails on the fresh row with the same reason and number. The failure has the version of the snapshot's row. With another number it still retries, because the node cannot tell whether the old one expired before the transaction began. Tests: `TestFailedAddOnRefreshedKeyIsNotRetried` and `TestKnownIssueFailedAddOnChangingKeyIsRetried`.
 - Each fresh read of 100 keys waited for a commit, so 50,000 expired rows took 18 to 20 s behind a backlog of 5 million keys. A read now has 1,000 keys: 4.6 s behind 3 million, against 2.1 s for a transaction that writes. The sizes of the expired values cannot bound the reply, because other clients may have replaced them. If the node refuses a read as too large, the check repeats it and continues with 100 keys per read, which always fit. Test: `TestExpiredKeysAreCheckedInFewReads`.
 
-**Tests.** `TestTransactionReadsNoKeyThatExpiredBeforeItsStart` and `TestPythonTransactionReadsNoKeyThatExpiredBeforeItsStart`. For all libraries, `TestLaterReadOfKeyThatExpiredBeforeTransaction`, `TestOneRetryRemovesAllExpiredKeys` and `TestAddDoesNotFailOnExpiredValue`.
+**Tests.** `TestTransactionReadsNoKeyThatExpiredBeforeItsStart` and `TestPythonTransactionReadsNoKeyThatExpiredBeforeItsStart`. For all libraries, `TestLaterReadOfKeyThatExpiredBeforeTransaction`, `TestOneRetryRemovesAllExpiredKeys`, `TestTransactionFailsIfExpiredKeyCannotBeChecked` and `TestAddDoesNotFailOnExpiredValue`.
 
 **Cost.** While expiry is over 250 ms behind, such an attempt costs one fresh read per 1,000 expired keys and a retry, and fails if there is no sequencer. The function of the discarded attempt sees the key.

@@ -5,10 +5,12 @@ package conformance
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv"
@@ -327,24 +329,95 @@ func TestExpiredKeysAreCheckedInFewReads(t *testing.T) {
 	})
 }
 
-// Over RESP, the row of the transaction's own add has version 0, so the library does not record it as expired.
-func TestKnownIssueFailureAfterAddOnExpiredValueIsNotRetried(t *testing.T) {
+func TestFailureAfterAddOnExpiredValueIsRetried(t *testing.T) {
 	t.Parallel()
+	add, get, scan := newAdd("s2"), newGet("s2"), step{Kind: stepScan, Key: "s", End: "t"}
+	ownPut := step{Kind: string(history.Put), Key: "s2", Value: "7", ExpireTime: 1}
+	otherPut := step{Kind: string(history.Put), Key: "s1", ExpireTime: 1}
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		db := seqkvtest.StartCluster(t).DB
+		for _, testCase := range []struct {
+			name         string
+			steps        []step
+			keepsRows    bool
+			expectedSum  string
+			attemptCount int
+		}{
+			{name: "get", steps: []step{add, get}, expectedSum: "1", attemptCount: 2},
+			{name: "repeated key", steps: []step{add, newGet("absent", "s2", "s2")}, expectedSum: "1", attemptCount: 2},
+			{name: "scan", steps: []step{otherPut, add, scan}, expectedSum: "1", attemptCount: 2},
+			{name: "sequencer keeps key", steps: []step{add, get}, keepsRows: true, expectedSum: "101", attemptCount: 1},
+			{name: "sequencer keeps row", steps: []step{otherPut, add, scan}, keepsRows: true, expectedSum: "101",
+				attemptCount: 1},
+			{name: "add to own put", steps: []step{ownPut, add, get}, expectedSum: "8", attemptCount: 1},
+		} {
+			t.Run(testCase.name, func(t *testing.T) {
+				database := &overdueDatabase{
+					DB: db, expireTime: db.NewID().Time() - time.Hour.Microseconds(), keepsRows: testCase.keepsRows,
+				}
+				run := tested.start(t, clientConfig{endpoints: []string{serve(t, tested, security.Policy{}, database)}})
+				requireStatus(t, history.Committed, run(newPlan(step{Kind: string(history.Put), Key: "s2", Value: "100"})))
+				finished := run(newPlan(slices.Concat([]step{newGet("player")}, testCase.steps, []step{{Kind: stepFail}})...))
+				require.Equal(t, reasonFunctionFailed, finished.Reason, finished.Message)
+				items := finished.Attempts[len(finished.Attempts)-1].Reads[1].Items
+				require.Equal(t, testCase.expectedSum, items[len(items)-1].Value)
+				require.Zero(t, items[len(items)-1].Version)
+				require.Len(t, finished.Attempts, testCase.attemptCount)
+			})
+		}
+	})
+}
+
+// The function may have computed the delta or the bounds of the add from the expired value.
+func TestFailedAddAfterReadOfExpiredKeyIsRetried(t *testing.T) {
+	t.Parallel()
+	add := newAdd("n")
+	add.Max = new(int64(0))
 	forEachLibrary(t, func(t *testing.T, tested library) {
 		db := seqkvtest.StartCluster(t).DB
 		database := &overdueDatabase{DB: db, expireTime: db.NewID().Time() - time.Hour.Microseconds()}
 		run := tested.start(t, clientConfig{endpoints: []string{serve(t, tested, security.Policy{}, database)}})
-		requireStatus(t, history.Committed, run(newPlan(step{Kind: string(history.Put), Key: "session", Value: "100"})))
-		finished := run(newPlan(newGet("player"), newAdd("session"), newGet("session"), step{Kind: stepFail}))
-		require.Equal(t, reasonFunctionFailed, finished.Reason, finished.Message)
-		var symptom error
-		if value := finished.Attempts[len(finished.Attempts)-1].Reads[1].Items[0].Value; value != "1" {
-			symptom = fmt.Errorf("the last attempt has read the sum %s, expected 1", value)
+		requireStatus(t, history.Committed, run(newPlan(step{Kind: string(history.Put), Key: "session"})))
+		finished := run(newPlan(newGet("player"), newGet("session"), add, newGet("n")))
+		requireStatus(t, history.ConditionFailed, finished)
+		require.False(t, finished.Attempts[len(finished.Attempts)-1].Reads[1].Items[0].Exists)
+		require.Len(t, finished.Attempts, 2)
+	})
+}
+
+// unsequencedDatabase fails each fresh read of the key "session", as a node does if that key has expired and there is
+// no sequencer to delete it.
+type unsequencedDatabase struct{ *overdueDatabase }
+
+func (d unsequencedDatabase) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
+	if !request.HasReadVersion && string(request.Keys[0]) == "session" {
+		return nil, txn.ErrUnavailable
+	}
+	return d.overdueDatabase.Read(ctx, request)
+}
+
+func TestTransactionFailsIfExpiredKeyCannotBeChecked(t *testing.T) {
+	t.Parallel()
+	add := newAdd("n")
+	add.Max = new(int64(0))
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		db := seqkvtest.StartCluster(t).DB
+		database := unsequencedDatabase{&overdueDatabase{DB: db, expireTime: db.NewID().Time() - time.Hour.Microseconds()}}
+		run := tested.start(t, clientConfig{endpoints: []string{serve(t, tested, security.Policy{}, database)}})
+		requireStatus(t, history.Committed, run(newPlan(step{Kind: string(history.Put), Key: "session"})))
+		// The cases run concurrently, because a library repeats the check until its timeout.
+		results := map[string]chan result{}
+		for name, lastSteps := range map[string][]step{
+			"read-only": nil, "failed function": {{Kind: stepFail}}, "failed add": {add, newGet("n")},
+		} {
+			finished := make(chan result, 1)
+			results[name] = finished
+			go func() { finished <- run(newPlan(append([]step{newGet("player"), newGet("session")}, lastSteps...)...)) }()
 		}
-		if tested.usesRESP() {
-			knownissue.ExpectFailure(t, "own-add-on-expired-value", symptom)
-		} else {
-			require.NoError(t, symptom)
+		for name, channel := range results {
+			finished := <-channel
+			assert.Equal(t, "UNAVAILABLE", finished.Reason, "%s: %s", name, finished.Message)
+			assert.True(t, finished.Attempts[0].Reads[1].Items[0].Exists, name)
 		}
 	})
 }

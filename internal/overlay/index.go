@@ -27,6 +27,8 @@ type pendingWrite struct {
 	hasBase, exists bool
 	value           []byte
 	expireTime      int64
+	// baseVersion is the version of the stored row that has become the base, or 0.
+	baseVersion uint64
 	// addIndexes are the adds that have not been applied to the base yet.
 	addIndexes []int
 }
@@ -104,6 +106,14 @@ func (w *Index) NeedsStoredValue(key []byte) bool {
 	return !w.isDeleted(string(key))
 }
 
+// GetBaseVersion returns the version of the stored row of key to which ApplyTo has applied adds, or 0.
+func (w *Index) GetBaseVersion(key []byte) uint64 {
+	if write, ok := w.keys.Get(string(key)); ok {
+		return write.baseVersion
+	}
+	return 0
+}
+
 // ApplyTo turns item, the stored state of its key, into its state after the indexed mutations. It
 // returns the failure of the first add that fails.
 func (w *Index) ApplyTo(item *txn.Item) *txn.Failure {
@@ -116,6 +126,7 @@ func (w *Index) ApplyTo(item *txn.Item) *txn.Failure {
 	}
 	if !write.hasBase {
 		write.hasBase, write.exists, write.value, write.expireTime = true, item.Exists, item.Value, item.ExpireTime
+		write.baseVersion = item.Version
 	}
 	for _, index := range write.addIndexes {
 		number, reason := w.mutations[index].EvaluateAdd(write.value, write.exists)

@@ -64,12 +64,18 @@ void Attempt::End(Result result) {
       });
 }
 
-void Attempt::RecordExpired(const std::vector<Item>& items, std::int64_t expiry_clock) {
+void Attempt::RecordExpired(const std::vector<Item>& items, const std::vector<Reply>& fields, std::size_t clock_index) {
+  std::int64_t expiry_clock = fields[clock_index].number;
   std::int64_t cutoff =
       expiry_clock - std::chrono::duration_cast<std::chrono::microseconds>(Clock::now() - start_time_).count();
-  for (const Item& item : items) {
-    if (item.version != 0 && item.expire_time_microseconds != 0 && item.expire_time_microseconds <= cutoff) {
-      expired_items_->push_back({item.key, {}, item.version});
+  for (std::size_t row = 0; row < items.size(); ++row) {
+    const Item& item = items[row];
+    std::int64_t version = item.version;
+    if (version == 0 && fields.size() > clock_index + 1 && row < fields[clock_index + 1].elements.size()) {
+      version = fields[clock_index + 1].elements[row].number;
+    }
+    if (version != 0 && item.expire_time_microseconds != 0 && item.expire_time_microseconds <= cutoff) {
+      expired_items_->push_back({item.key, {}, version});
     }
   }
 }
@@ -161,7 +167,7 @@ void Transaction::Get(std::vector<std::string> keys, std::function<void(std::vec
   auto on_fields = [attempt = attempt_.get(), keys = std::move(keys),
                     on_items = std::move(on_items)](std::vector<Reply>& fields) mutable {
     std::vector<Item> items = internal::DecodeItems(std::move(keys), fields);
-    if (fields.size() > 4) attempt->RecordExpired(items, fields[4].number);
+    if (fields.size() > 4) attempt->RecordExpired(items, fields, 4);
     on_items(std::move(items));
   };
   attempt_->Read(std::move(command), sees_own_writes, std::move(on_fields));
@@ -171,7 +177,7 @@ void Transaction::Scan(const ScanOptions& options, std::function<void(Page)> on_
   if (!attempt_->CheckUsable()) return;
   auto on_fields = [attempt = attempt_.get(), on_page = std::move(on_page)](std::vector<Reply>& fields) {
     Page page = internal::DecodePage(fields);
-    if (fields.size() > 7) attempt->RecordExpired(page.items, fields[7].number);
+    if (fields.size() > 7) attempt->RecordExpired(page.items, fields, 7);
     attempt->reads_.Add("READ-RANGE", page.covered.start, page.covered.end);
     on_page(std::move(page));
   };

@@ -26,7 +26,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   void End(Result result);
   void Read(Command command, bool sees_own_writes, std::function<void(std::vector<Reply>&)> on_fields);
   // Records the items that expired before start_time_. With a later cutoff, retries might not end.
-  void RecordExpired(const std::vector<Item>& items, std::int64_t expiry_clock);
+  // fields has the expiry clock at clock_index, and then the versions of the stored rows under the adds, if any.
+  void RecordExpired(const std::vector<Item>& items, const std::vector<Reply>& fields, std::size_t clock_index);
   void Commit();
   Command BuildCommit() const;
   void SendCommit();

@@ -64,7 +64,7 @@ namespace Seqkv
             bool seesOwnWrites = deletesRange || (writtenKeys.Count > 0 && writtenKeys.Overlaps(keys));
             Reply reply = await ReadAsync(command, seesOwnWrites).ConfigureAwait(false);
             Item[] items = Item.DecodeItems(keys, reply);
-            if (reply.Elements.Length > 4) RecordExpired(items, reply[4].Number);
+            if (reply.Elements.Length > 4) RecordExpired(items, reply, 4);
             return items;
         }
 
@@ -76,7 +76,7 @@ namespace Seqkv
             ThrowIfReturned();
             Reply reply = await ReadAsync(options.BuildCommand(), seesOwnWrites: true).ConfigureAwait(false);
             var page = new Page(reply);
-            if (reply.Elements.Length > 7) RecordExpired(page.Items, reply[7].Number);
+            if (reply.Elements.Length > 7) RecordExpired(page.Items, reply, 7);
             using WriteScope scope = BeginWrite();
             reads.Add("READ-RANGE").Add(page.CoveredStart).Add(page.CoveredEnd);
             return page;
@@ -193,16 +193,20 @@ namespace Seqkv
 
         /// <summary>
         /// Records the items that expired before the first attempt. With a later cutoff, retries might not end.
+        /// reply has the expiry clock at clockIndex, and then the versions of the stored rows under the adds, if any.
         /// </summary>
-        private void RecordExpired(IReadOnlyList<Item> items, long expiryClock)
+        private void RecordExpired(IReadOnlyList<Item> items, Reply reply, int clockIndex)
         {
+            long expiryClock = reply[clockIndex].Number;
             long cutoff = expiryClock - (long)(1e6 * (Stopwatch.GetTimestamp() - startTimestamp) / Stopwatch.Frequency);
             using WriteScope scope = BeginWrite();
-            foreach (Item item in items)
+            for (int row = 0; row < items.Count; row++)
             {
-                long deadline = item.ExpireTimeMicroseconds;
-                if (item.Version == 0 || deadline == 0 || deadline > cutoff) continue;
-                (expiredKeys ??= new()).Add((item.Key.Memory.ToArray(), item.Version));
+                Item item = items[row];
+                long version = item.Version, deadline = item.ExpireTimeMicroseconds;
+                if (version == 0 && reply.Elements.Length > clockIndex + 1) version = reply[clockIndex + 1][row].Number;
+                if (version == 0 || deadline == 0 || deadline > cutoff) continue;
+                (expiredKeys ??= new()).Add((item.Key.Memory.ToArray(), version));
             }
         }
 
@@ -249,6 +253,12 @@ namespace Seqkv
             }
             catch (Exception) when (readError != null)
             {
+                // The arguments of a failed add may depend on an expired value.
+                if (readError is OutcomeException && expiredKeys != null &&
+                    await CheckExpiredAsync().ConfigureAwait(false) is SeqkvException error)
+                {
+                    return (null, error);
+                }
                 return ((readError as OutcomeException)?.Outcome, readError);
             }
             catch (Exception) when (expiredKeys != null && !cancellation.IsCancellationRequested)

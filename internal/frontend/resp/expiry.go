@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/overlay"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -167,11 +168,12 @@ func (p *statementParser) takeTTL() time.Duration {
 }
 
 // getExpiryCutoff returns a lower bound of the expiry clock at the end of the read, or 0 unless a stored row of
-// response has a deadline at or before that. The transaction's own writes have version 0.
-func getExpiryCutoff(response *txn.ReadResponse) int64 {
+// response, or one to which writes has added, has a deadline at or before that. The rows of writes have version 0.
+func getExpiryCutoff(response *txn.ReadResponse, writes *overlay.Index) int64 {
 	cutoff := response.GetExpiryClock() - clustertime.MaxError.Microseconds()
 	if slices.ContainsFunc(response.Entries, func(item txn.Item) bool {
-		return item.Version != 0 && item.ExpireTime != 0 && item.ExpireTime <= cutoff
+		return item.ExpireTime != 0 && item.ExpireTime <= cutoff &&
+			(item.Version != 0 || writes.GetBaseVersion(item.Key) != 0)
 	}) {
 		return cutoff
 	}
@@ -179,27 +181,36 @@ func getExpiryCutoff(response *txn.ReadResponse) int64 {
 }
 
 // countDeadlineElements returns the number of elements that writeDeadlines appends to a reply.
-func countDeadlineElements(response *txn.ReadResponse) int {
+func countDeadlineElements(response *txn.ReadResponse, writes *overlay.Index) int {
 	if !slices.ContainsFunc(response.Entries, func(item txn.Item) bool { return item.ExpireTime != 0 }) {
 		return 0
 	}
-	if getExpiryCutoff(response) == 0 {
+	if getExpiryCutoff(response, writes) == 0 {
 		return 1
 	}
-	return 2
+	if !slices.ContainsFunc(response.Entries, func(item txn.Item) bool { return writes.GetBaseVersion(item.Key) != 0 }) {
+		return 2
+	}
+	return 3
 }
 
-// writeDeadlines writes an array of the deadlines of the rows, unless none has one, and the result of
-// getExpiryCutoff, unless that is 0.
-func (e *encoder) writeDeadlines(response *txn.ReadResponse) {
-	if countDeadlineElements(response) == 0 {
-		return
+// writeDeadlines writes the first countDeadlineElements of these: an array of the deadlines of the rows, the result
+// of getExpiryCutoff, and an array of the base versions of the rows.
+func (e *encoder) writeDeadlines(response *txn.ReadResponse, writes *overlay.Index) {
+	elementCount := countDeadlineElements(response, writes)
+	if elementCount >= 1 {
+		e.writeArrayHeader(len(response.Entries))
+		for index := range response.Entries {
+			e.writeInteger(response.Entries[index].ExpireTime)
+		}
 	}
-	e.writeArrayHeader(len(response.Entries))
-	for index := range response.Entries {
-		e.writeInteger(response.Entries[index].ExpireTime)
+	if elementCount >= 2 {
+		e.writeInteger(getExpiryCutoff(response, writes))
 	}
-	if cutoff := getExpiryCutoff(response); cutoff != 0 {
-		e.writeInteger(cutoff)
+	if elementCount >= 3 {
+		e.writeArrayHeader(len(response.Entries))
+		for index := range response.Entries {
+			e.writeVersion(writes.GetBaseVersion(response.Entries[index].Key))
+		}
 	}
 }

@@ -45,7 +45,7 @@ func decideFailure(
 	if err != nil {
 		return nil, err
 	}
-	if getExpiryCutoff(stored) == 0 {
+	if getExpiryCutoff(stored, &overlay.Index{}) == 0 {
 		return outcome, nil
 	}
 	// A fresh read waits for the deletion of a key that has expired by the sequencer's clock.
@@ -73,9 +73,10 @@ func hasSameFailure(transaction *txn.Transaction, current txn.Item, failure *txn
 }
 
 // readForTransaction reads keys as transaction sees them. It returns an outcome instead if the
-// snapshot decides the transaction.
+// snapshot decides the transaction. It indexes the mutations in writes, which must be empty.
 func readForTransaction(
 	ctx context.Context, session *frontend.Session, transaction *txn.Transaction, snapshotID string, keys [][]byte,
+	writes *overlay.Index,
 ) (*txn.ReadResponse, *txn.Outcome, error) {
 	request := txn.ReadRequest{
 		Keys: keys, ReadVersion: transaction.ReadVersion, HasReadVersion: transaction.HasReadVersion,
@@ -97,7 +98,6 @@ func readForTransaction(
 		response.Entries = response.Entries[:len(keys)]
 	}
 	if len(transaction.Mutations) > 0 && len(keys) > 0 {
-		var writes overlay.Index
 		writes.Update(transaction.Mutations)
 		valueBytes := 0
 		for index := range response.Entries {
@@ -128,14 +128,15 @@ func serveNativeRead(ctx context.Context, session *frontend.Session, arguments [
 	if err := parser.parseStatements(&transaction, nil); err != nil {
 		return err
 	}
-	response, outcome, err := readForTransaction(ctx, session, &transaction, parser.snapshotID, keys)
+	var writes overlay.Index
+	response, outcome, err := readForTransaction(ctx, session, &transaction, parser.snapshotID, keys, &writes)
 	if response == nil {
 		return reply.writeOutcomeUnlessError(outcome, err)
 	}
 	if err := reply.reserveItems(response.Entries); err != nil {
 		return err
 	}
-	reply.writeArrayHeader(3 + countDeadlineElements(response))
+	reply.writeArrayHeader(3 + countDeadlineElements(response, &writes))
 	reply.writeVersion(response.ReadVersion)
 	reply.writeID(response.TransactionID)
 	reply.writeArrayHeader(2 * len(response.Entries))
@@ -144,20 +145,21 @@ func serveNativeRead(ctx context.Context, session *frontend.Session, arguments [
 		reply.writeOptionalBulk(item.Value, item.Exists)
 		reply.writeVersion(item.Version)
 	}
-	reply.writeDeadlines(response)
+	reply.writeDeadlines(response, &writes)
 	return nil
 }
 
 // scanForTransaction is readForTransaction for one page of a range.
 func scanForTransaction(
 	ctx context.Context, session *frontend.Session, transaction *txn.Transaction, request txn.ScanRequest,
+	writes *overlay.Index,
 ) (*txn.ScanResponse, *txn.Outcome, error) {
 	keyRange, err := request.GetRange()
 	if err != nil {
 		return nil, nil, err
 	}
 	if len(transaction.IdempotencyKey) > 0 {
-		response, outcome, err := readForTransaction(ctx, session, transaction, request.SnapshotID, nil)
+		response, outcome, err := readForTransaction(ctx, session, transaction, request.SnapshotID, nil, writes)
 		if response == nil {
 			return nil, outcome, err
 		}
@@ -178,7 +180,6 @@ func scanForTransaction(
 		page, err := fetchPage(keyRange, request.Limit)
 		return page, nil, err
 	}
-	var writes overlay.Index
 	writes.Update(transaction.Mutations)
 	page, failure, err := writes.Scan(fetchPage, keyRange, request.Limit, request.Reverse)
 	if failure != nil {
@@ -216,14 +217,15 @@ func serveNativeScan(ctx context.Context, session *frontend.Session, arguments [
 	if err := skipScannedKeys(&request, parser.continueKey); err != nil {
 		return err
 	}
-	page, outcome, err := scanForTransaction(ctx, session, &transaction, request)
+	var writes overlay.Index
+	page, outcome, err := scanForTransaction(ctx, session, &transaction, request, &writes)
 	if page == nil {
 		return reply.writeOutcomeUnlessError(outcome, err)
 	}
 	if err := reply.reserveItems(page.Entries); err != nil {
 		return err
 	}
-	reply.writeArrayHeader(6 + countDeadlineElements(&page.ReadResponse))
+	reply.writeArrayHeader(6 + countDeadlineElements(&page.ReadResponse, &writes))
 	reply.writeVersion(page.ReadVersion)
 	reply.writeID(page.TransactionID)
 	reply.writeArrayHeader(3 * len(page.Entries))
@@ -236,7 +238,7 @@ func serveNativeScan(ctx context.Context, session *frontend.Session, arguments [
 	reply.writeOptionalBulk(page.ContinueKey, page.More)
 	reply.writeBulk(page.Covered.Start)
 	reply.writeBulk(page.Covered.End)
-	reply.writeDeadlines(&page.ReadResponse)
+	reply.writeDeadlines(&page.ReadResponse, &writes)
 	return nil
 }
 

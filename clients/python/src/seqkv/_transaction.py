@@ -79,7 +79,7 @@ class Transaction:
         self._read_keys.update(dict.fromkeys(encoded_keys))
         items = decode_items(encoded_keys, reply)
         if len(reply) > 4:
-            self._record_expired(items, reply[4])
+            self._record_expired(items, reply[4:])
         return items
 
     def scan(
@@ -98,7 +98,7 @@ class Transaction:
         reply = self._read(encode_scan(prefix, start, end, limit, reverse), sees_own_writes=True)
         page = decode_page(reply)
         if len(reply) > 7:
-            self._record_expired(page.items, reply[7])
+            self._record_expired(page.items, reply[7:])
         self._read_ranges += ("READ-RANGE", page.covered_start, page.covered_end)
         return page
 
@@ -199,12 +199,16 @@ class Transaction:
             self._read_lock.release()
         return reply
 
-    def _record_expired(self, items: list[Item], expiry_clock: int) -> None:
-        """Records the items that expired before the first attempt. With a later cutoff, retries might not end."""
-        cutoff = expiry_clock - round((time.monotonic() - self._start_time) * 1e6)
-        for item in items:
-            if item.version and 0 < item.expire_time_microseconds <= cutoff:
-                self._expired_versions[item.key] = item.version
+    def _record_expired(self, items: list[Item], fields: list[Any]) -> None:
+        """Records the items that expired before the first attempt. With a later cutoff, retries might not end.
+
+        `fields` has the expiry clock, and then the versions of the stored rows under the transaction's adds, if any.
+        """
+        cutoff = fields[0] - round((time.monotonic() - self._start_time) * 1e6)
+        for index, item in enumerate(items):
+            version = item.version or (fields[1][index] if len(fields) > 1 else 0)
+            if version and 0 < item.expire_time_microseconds <= cutoff:
+                self._expired_versions[item.key] = version
 
     def _check_expired(self) -> None:
         """Fails an attempt that sends no commit if the sequencer agrees that a recorded key has expired."""
@@ -237,6 +241,9 @@ class Transaction:
         finally:
             with self._write_lock:
                 self._has_returned = True
+        if isinstance(self._error, OutcomeError):
+            # The arguments of a failed add may depend on an expired value. The check can replace self._error.
+            self._check_expired()
         if isinstance(self._error, OutcomeError):
             return self._error.outcome
         if self._error is None and not (self._idempotency or self._conditions or self._mutations):
