@@ -14,4 +14,6 @@
 
 **Test.** `TestRestartedStoreCatchesUpWhileLogReadsOfLeaderHang`.
 
-**Cost.** One timer and one goroutine for each entry that a link reads from the disk. An entry whose every read takes over 4.9 s is not sent by that store. The faulty store still reports itself as ready, and can be elected again.
+**Cost.** One timer and one goroutine for each entry that a link reads from the disk. An entry whose every read takes over 4.9 s is not sent by that store.
+
+**Open.** The faulty store still reports itself as ready, and can be elected again. On real processes it led again after two restarts of other leaders. A follower that was then paused for 48 MB of log was current after 23 s, against 8 s the first time, because the next handover waited for those 30 s. The longest gap between commits was 0.1 s. `TestKnownIssueStoreWithHungLogReadsStaysReady` shows the readiness and the election. A failing `/readyz` was not built: it would stop a rolling restart for as long as the read hangs, although that store can commit.

@@ -6,46 +6,104 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 )
 
-func TestRestartedStoreCatchesUpWhileLogReadsOfLeaderHang(t *testing.T) {
+// evictLogCache applies batches until the earlier ones have left the log cache of process.
+func (w *workload) evictLogCache(process *testProcess) {
+	value := make([]byte, 128<<10)
+	for byteCount := 0; byteCount < 2*process.config.getLogCacheBytes(1); byteCount += len(value) {
+		_, _ = rand.Read(value)
+		w.Apply(w.NewWinner(storetest.Put("key", string(value))))
+	}
+}
+
+func (c *testCluster) waitUntilLogIsReady(process *testProcess) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		if replica := process.replicas.GetReplica(0); replica != nil {
+			return replica.Log.CheckReady()
+		}
+		return fmt.Errorf("%s has not opened its log", process.name)
+	})
+}
+
+// With one read for each of the small entries, every fetch would time out.
+func TestRestartedStoreCatchesUpWhileLogReadsOfAllPeersAreSlow(t *testing.T) {
 	t.Parallel()
+	const readDelay, smallBatchCount = 20 * time.Millisecond, 200
+	var slowNames atomic.Pointer[[]string]
+	slowNames.Store(&[]string{})
+	c := startCluster(t, withConfig(defaultLayout, func(config *Config) {
+		name, isLogRead := config.Endpoint.Name, matchReads(".segment")
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isLogRead(operation) && slices.Contains(*slowNames.Load(), name) {
+				time.Sleep(readDelay)
+			}
+			return nil
+		}))
+	}))
+	w, restarted := c.startWorkload(), c.processes[2]
+	c.stop(restarted)
+	w.Backends = c.getBackends()
+	for range smallBatchCount {
+		w.Apply(w.NewWinner(storetest.Put("key", "small")))
+	}
+	w.evictLogCache(c.processes[0])
+	slowNames.Store(&[]string{c.processes[0].name, c.processes[1].name})
+	defer slowNames.Store(&[]string{})
+	c.start(restarted)
+	c.waitUntilLogIsReady(restarted)
+}
+
+// transferLeadership waits until target leads partition 0.
+func (c *testCluster) transferLeadership(target *testProcess, others ...*testProcess) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		if target.replicas.GetKnownLeader(0).IsLocal {
+			return nil
+		}
+		err := fmt.Errorf("%s does not lead", target.name)
+		for _, other := range others {
+			if other.replicas.GetKnownLeader(0).IsLocal {
+				err = errors.Join(err, other.replicas.GetReplica(0).Log.TransferLeadership(c.newContext(), target.name))
+			}
+		}
+		return err
+	})
+}
+
+// restartDuringHungLogReads restarts a follower that is far behind, while the log reads of the leader hang.
+func restartDuringHungLogReads(t *testing.T) (c *testCluster, w *workload, faulty, healthy, restarted *testProcess) {
 	shape, stalls := withDiskStalls(defaultLayout, matchReads(".segment"))
-	c := startCluster(t, shape)
+	c = startCluster(t, shape)
 	// Among equal logs, a recovery copies the one with the lowest address.
 	processes := slices.SortedFunc(slices.Values(c.processes), func(left, right *testProcess) int {
 		return strings.Compare(left.config.Address, right.config.Address)
 	})
-	faulty, healthy, restarted := processes[0], processes[1], processes[2]
-	w := c.startWorkload()
+	faulty, healthy, restarted = processes[0], processes[1], processes[2]
+	w = c.startWorkload()
 	c.stop(restarted)
 	w.Backends = c.getBackends()
-	transferToFaulty := func() error {
-		if faulty.replicas.GetKnownLeader(0).IsLocal {
-			return nil
-		}
-		return errors.Join(healthy.replicas.GetReplica(0).Log.TransferLeadership(c.newContext(), faulty.name),
-			errors.New("the faulty store does not lead"))
-	}
-	c.waitUntil(transferToFaulty)
-	// The first batches leave the log's cache.
-	value := make([]byte, 128<<10)
-	for byteCount := 0; byteCount < 2*faulty.config.getLogCacheBytes(1); byteCount += len(value) {
-		_, _ = rand.Read(value)
-		w.Apply(w.NewWinner(storetest.Put("key", string(value))))
-	}
+	c.transferLeadership(faulty, healthy)
+	w.evictLogCache(faulty)
 	stalls[faulty.name].begin(t)
 	c.start(restarted)
-	c.waitUntil(func() error {
-		if replica := restarted.replicas.GetReplica(0); replica != nil {
-			return replica.Log.CheckReady()
-		}
-		return errors.New("the restarted store has not opened its log")
-	})
+	c.waitUntilLogIsReady(restarted)
+	return c, w, faulty, healthy, restarted
+}
+
+func TestRestartedStoreCatchesUpWhileLogReadsOfLeaderHang(t *testing.T) {
+	t.Parallel()
+	c, w, faulty, healthy, restarted := restartDuringHungLogReads(t)
 	// The read for the first fetch still hangs.
 	sequence := w.Apply(w.NewWinner(storetest.Put("key", "last"))).Sequence
 	c.waitUntil(func() error {
@@ -56,13 +114,25 @@ func TestRestartedStoreCatchesUpWhileLogReadsOfLeaderHang(t *testing.T) {
 	})
 
 	// A rolling restart continues, and the faulty store leads with only the restarted one.
-	c.waitUntil(func() error {
-		if restarted.replicas.GetKnownLeader(0).IsLocal {
-			_ = restarted.replicas.GetReplica(0).Log.TransferLeadership(c.newContext(), faulty.name)
-		}
-		return transferToFaulty()
-	})
+	c.transferLeadership(faulty, restarted, healthy)
 	c.stop(healthy)
 	w.Backends = c.getBackends()
 	w.Apply(w.NewWinner(storetest.Put("key", "after the stop")))
+}
+
+// See journal/hung-log-reads-of-the-leader.md.
+func TestKnownIssueStoreWithHungLogReadsStaysReady(t *testing.T) {
+	t.Parallel()
+	c, _, faulty, healthy, restarted := restartDuringHungLogReads(t)
+	var symptom error
+	for deadline := time.Now().Add(knownIssueTimeout); symptom == nil && time.Now().Before(deadline); {
+		time.Sleep(testPollInterval)
+		for _, leader := range []*testProcess{healthy, restarted} {
+			if leader.replicas.GetKnownLeader(0).IsLocal && faulty.CheckReady() == nil &&
+				leader.replicas.GetReplica(0).Log.TransferLeadership(c.newContext(), faulty.name) == nil {
+				symptom = fmt.Errorf("%s is ready and was elected again, although a read of its log hangs", faulty.name)
+			}
+		}
+	}
+	knownissue.ExpectFailure(t, "store-with-hung-log-reads-stays-ready", symptom)
 }

@@ -2,13 +2,13 @@ package consensus
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/wal"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -28,8 +28,6 @@ const (
 	// maxQueuedMessages limits the queue of a link. The protocol repeats what is dropped.
 	maxQueuedMessages = 2 * maxInflightMessages
 )
-
-var errHungRead = errors.New("a read of the log hangs")
 
 func getServiceName(group uint32) string { return fmt.Sprintf("raftlog/%d", group) }
 
@@ -222,34 +220,71 @@ func (l *Log) sendQueuedMessages(conn *wire.Conn, k *link) {
 
 // loadMessageEntries replaces placeholder data. It returns false if an entry has left the log, or its read hangs.
 func (l *Log) loadMessageEntries(k *link, message *logpb.Message) bool {
+	if !l.loadAdjacentEntries(k, message) {
+		return false
+	}
 	for offset, entry := range message.Entries {
 		if isPlaceholder(entry.Data) {
+			expected := position{term: entry.Term, index: message.Index + 1 + uint64(offset)}
+			var data []byte
 			var err error
-			entry.Data, err = l.loadEntryWithTimeout(k, position{term: entry.Term, index: message.Index + 1 + uint64(offset)})
-			if err != nil {
+			if !l.readWithTimeout(k, func() { data, err = l.loadEntry(expected) }) || err != nil {
 				return false
 			}
+			entry.Data = data
 		}
 	}
 	return true
 }
 
-// loadEntryWithTimeout is loadEntry for k. It returns errHungRead after timing.CallTimeout, and then at once until that
-// read has ended, so that k still sends the entries that are in memory.
-func (l *Log) loadEntryWithTimeout(k *link, expected position) ([]byte, error) {
-	if k.hasHungRead.Load() {
-		return nil, errHungRead
+// loadAdjacentEntries replaces the placeholder data of adjacent entries with one read, because a read for each can
+// exceed fetchTimeoutTicks in every attempt. It leaves errors to loadEntry, and returns false if a read hangs.
+func (l *Log) loadAdjacentEntries(k *link, message *logpb.Message) bool {
+	for offset := 0; offset < len(message.Entries); {
+		firstIndex := message.Index + 1 + uint64(offset)
+		stored := l.findAdjacentEntries(firstIndex, message.Entries[offset:])
+		var loaded [][]byte
+		if len(stored) > 1 && !l.readWithTimeout(k, func() { loaded = wal.ReadEntries(firstIndex, stored) }) {
+			return false
+		}
+		for loadedOffset, data := range loaded {
+			message.Entries[offset+loadedOffset].Data = data
+		}
+		offset += max(len(stored), 1)
 	}
-	var data []byte
-	var err error
+	return true
+}
+
+// findAdjacentEntries describes the leading placeholders of entries, which start at firstIndex, that are adjacent on disk.
+func (l *Log) findAdjacentEntries(firstIndex uint64, entries []*logpb.Entry) (stored []wal.StoredEntry) {
+	for offset, entry := range entries {
+		if !isPlaceholder(entry.Data) {
+			break
+		}
+		found, isPresent := l.findSlot(position{term: entry.Term, index: firstIndex + uint64(offset)})
+		if !isPresent || found.entry != nil ||
+			(offset > 0 && !stored[offset-1].Location.IsFollowedBy(found.location, stored[offset-1].Size)) {
+			break
+		}
+		stored = append(stored, wal.StoredEntry{Term: found.term, Size: found.size, Location: found.location})
+	}
+	return stored
+}
+
+// readWithTimeout runs read for k. It returns false after timing.CallTimeout, and then at once until read has ended, so
+// that k still sends the entries that are in memory.
+func (l *Log) readWithTimeout(k *link, read func()) bool {
+	if k.hasHungRead.Load() {
+		return false
+	}
 	done := make(chan struct{})
 	l.workers.Go(func() {
-		data, err = l.loadEntry(expected)
+		read()
 		close(done)
 	})
 	select {
 	case <-done:
-		return data, err
+		return true
 	case <-time.After(timing.CallTimeout):
 	}
 	k.hasHungRead.Store(true)
@@ -259,7 +294,7 @@ func (l *Log) loadEntryWithTimeout(k *link, expected position) ([]byte, error) {
 		l.hungReadCount.Add(-1)
 		k.hasHungRead.Store(false)
 	})
-	return nil, errHungRead
+	return false
 }
 
 // inboundKey identifies an accepted link.

@@ -23,6 +23,8 @@ const (
 	cachedSegmentCount = 48
 	// pageBytes is the unit of the page cache.
 	pageBytes = 4096
+	// maxGapBytes limits the other records, such as the end of a batch, between two entries of one read.
+	maxGapBytes = 1024
 )
 
 // segment is one use of a file. Recycling the file creates a new segment.
@@ -43,7 +45,7 @@ type Location struct {
 // ReadEntry returns the size bytes of the entry with index and term. It may run beside any method of
 // WAL, and fails if the file has been recycled.
 func (l Location) ReadEntry(index, term uint64, size int) ([]byte, error) {
-	data := make([]byte, recordHeaderBytes+entryHeaderBytes+size)
+	data := make([]byte, l.getEndOffset(size)-l.offset)
 	err := l.segment.file.readAt(data, l.offset)
 	if err == nil {
 		if data, err = decodeEntry(data, l.segment.salt, index, term); err == nil {
@@ -52,6 +54,35 @@ func (l Location) ReadEntry(index, term uint64, size int) ([]byte, error) {
 	}
 	return nil, fmt.Errorf("read entry %d at offset %d of %s: %w",
 		index, l.offset, l.segment.file.path, err)
+}
+
+// IsFollowedBy reports whether at most maxGapBytes lie between the entry at l, which has size bytes, and next.
+func (l Location) IsFollowedBy(next Location, size int) bool {
+	gapBytes := next.offset - l.getEndOffset(size)
+	return next.segment == l.segment && 0 <= gapBytes && gapBytes <= maxGapBytes
+}
+
+func (l Location) getEndOffset(size int) int64 {
+	return l.offset + int64(recordHeaderBytes+entryHeaderBytes+size)
+}
+
+// ReadEntries is ReadEntry with one read for entries, which start at firstIndex and each satisfy IsFollowedBy for the
+// next. It returns the data of the leading ones that are intact.
+func ReadEntries(firstIndex uint64, entries []StoredEntry) (loaded [][]byte) {
+	first, last := entries[0].Location, entries[len(entries)-1]
+	buffer := make([]byte, last.Location.getEndOffset(last.Size)-first.offset)
+	if first.segment.file.readAt(buffer, first.offset) != nil {
+		return nil
+	}
+	for offset, entry := range entries {
+		data, err := decodeEntry(
+			buffer[entry.Location.offset-first.offset:], first.segment.salt, firstIndex+uint64(offset), entry.Term)
+		if err != nil {
+			break
+		}
+		loaded = append(loaded, data)
+	}
+	return loaded
 }
 
 // segmentFile is an open file that may be read while it is being closed.

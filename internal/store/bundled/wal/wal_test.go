@@ -226,3 +226,24 @@ func TestFailedReadIsNotReportedAsChecksumMismatch(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EIO)
 	require.NotErrorIs(t, err, errChecksum)
 }
+
+func TestReadEntriesStopsAtAnUnexpectedRecord(t *testing.T) {
+	t.Parallel()
+	f := openDiskFixture(t, vfs.NewMem(), rand.New(rand.NewPCG(1, 0)))
+	reset := Write{Snapshot: &logpb.Snapshot{Index: 1, Term: 1, Membership: &logpb.Membership{}}, IsReset: true}
+	require.NoError(t, f.disk.WriteBatch([]Write{reset}, State{Term: 1, Commit: 1, LastIndex: 1}, 0))
+	expected := [][]byte{[]byte("a"), make([]byte, 2*maxGapBytes), []byte("c")}
+	var entries []StoredEntry
+	for offset, data := range expected {
+		index := uint64(2 + offset)
+		writes := []Write{{Entry: newRaftEntry(index, 1, false, data)}}
+		require.NoError(t, f.disk.WriteBatch(writes, State{Term: 1, Commit: 1, LastIndex: index}, 0))
+		entries = append(entries, StoredEntry{Term: 1, Size: len(data), Location: writes[0].Location})
+	}
+	require.True(t, entries[0].Location.IsFollowedBy(entries[1].Location, entries[0].Size))
+	require.False(t, entries[0].Location.IsFollowedBy(entries[2].Location, entries[0].Size))
+	require.False(t, entries[1].Location.IsFollowedBy(entries[0].Location, entries[1].Size))
+	require.Equal(t, expected, ReadEntries(2, entries))
+	entries[1].Term++
+	require.Equal(t, expected[:1], ReadEntries(2, entries))
+}
