@@ -100,7 +100,7 @@ func canReplaceLeavingCopies(shard *clusterpb.Shard, name string, reports map[st
 	hasCopy := func(holder string) bool { return FindExtent(reports[holder].GetExtents(), shard.Extent) != nil }
 	loss, leaving := reports[name].GetLoss(), shard.Placement.Leaving
 	return hasCopy(name) && (loss == nil || !slices.ContainsFunc(leaving, func(other string) bool {
-		return !hasCopy(other) || reports[other].Loss == nil || exceedsLoss(loss, reports[other].Loss, shard.Extent)
+		return !hasCopy(other) || exceedsLoss(loss, reports[other].Loss, shard.Extent)
 	}))
 }
 

@@ -91,3 +91,23 @@ func TestDamagedCopiesKeepTheLogForTheirSources(t *testing.T) {
 		})
 	}
 }
+
+// The members have the same loss, and the leaving store s3 has none.
+func TestLeavingCopyStaysOnlyForALossInItsShard(t *testing.T) {
+	for name, test := range map[string]struct {
+		loss     *clusterpb.Loss
+		expected []string
+	}{
+		"rows of another shard": {&clusterpb.Loss{Rows: []*clusterpb.KeyRange{{Start: []byte("m")}}}, nil},
+		"rows of both shards":   {&clusterpb.Loss{Rows: []*clusterpb.KeyRange{{Start: []byte("l")}}}, []string{"s3"}},
+		"outcomes":              {&clusterpb.Loss{Outcomes: []*clusterpb.KeyRange{{}}}, []string{"s3"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			layout := newShardTopology([]string{"s0", "s1", "s2"}, "s3")
+			reports := topologytest.NewReports(layout, 90, 90, 90, 90)
+			reports["s0"].Loss, reports["s1"].Loss, reports["s2"].Loss = test.loss, test.loss, test.loss
+			planProgress(layout, reports)
+			require.Equal(t, test.expected, layout.Shards[0].Placement.Leaving)
+		})
+	}
+}
