@@ -13,3 +13,5 @@
 **Test.** `TestSmallRangeDeletesOnAFullDiskLeaveFewRangeTombstones` fails without the fix.
 
 **Cost.** Up to 128 bytes of disk per range until a compaction. On a full disk, ranges of more than about 10 rows with short keys still become range tombstones.
+
+**Open.** So do ranges whose keys have long suffixes. 40,000 ranges of two rows, with a prefix of 606 and suffixes of 402 bytes, took a store with `--memory 256MiB` to 493 MiB, against 289 MiB with a free disk. `TestKnownIssueRangeDeletesOnFullDiskExceedMemory` shows it. Deleting them by key needs space that the reserve does not count, which [made every checkpoint fail](range-deletes-filled-the-disk.md).
