@@ -2,12 +2,9 @@
 
 Models noted these while reading the code or in runs under load.
 
-- A store whose log reads hang stays ready, and can be elected again.
 - `cluster remove` takes a store that has not reported since the controller's start for one with disk space.
 - An import had conflicts without other writers.
 - Two of about 150 failovers in clusters of two releases added 0.4 s to the lag of the expiry clock.
-- Moves may hang after all copies have lost a block, if the leaving store is undamaged.
 - Some calls of a stock gRPC client reached their deadline of 8 s during layout changes under faults.
 - In an overload of JSON requests, some HTTP errors had empty bodies.
 - If a missing queue replica returns during `cluster recover`, the command can exit with 7 although the cluster is healthy.
-- With 300 ms per read of the log on both peers, a restarted store made no progress for 60 s.
