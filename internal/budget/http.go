@@ -83,19 +83,26 @@ func (c *HTTPCall) interrupt() {
 	}
 }
 
+// abortEvicted interrupts c and returns errEvicted. The eviction does that on another goroutine, which may run only
+// after the handler has returned and its incomplete response has been sent as a complete one.
+func (c *HTTPCall) abortEvicted() error {
+	c.interrupt()
+	return errEvicted
+}
+
 func (c *HTTPCall) endWait() bool { return c.isAlwaysEvictable || c.charge.EndWait() }
 
 // Read reads the request body. The wait lasts until its end.
 func (c *HTTPCall) Read(buffer []byte) (int, error) {
 	if c.untilProgressBytes <= 0 {
 		if c.untilProgressBytes = progressBytes; !c.charge.BeginWait(c.abort) {
-			return 0, errEvicted
+			return 0, c.abortEvicted()
 		}
 	}
 	count, err := c.body.Read(buffer)
 	c.untilProgressBytes -= count
 	if err != nil && !c.endWait() {
-		err = errEvicted
+		err = c.abortEvicted()
 	}
 	return count, err
 }
@@ -106,7 +113,7 @@ func (c *HTTPCall) Write(data []byte) (writtenBytes int, err error) {
 	c.hasWritten = true
 	for part := range slices.Chunk(data, progressBytes) {
 		if !c.charge.BeginWait(c.abort) {
-			return writtenBytes, errEvicted
+			return writtenBytes, c.abortEvicted()
 		}
 		count, err := c.ResponseWriter.Write(part)
 		if writtenBytes += count; err != nil {
