@@ -16,25 +16,37 @@ import (
 // maxAttemptDuration limits an attempt whose TCP connection has been established.
 const maxAttemptDuration = 10 * time.Second
 
-// connectAttempt opens a connection to target in the background.
+// connectAttempt opens a connection in the background.
 type connectAttempt struct {
+	// target is set only by awaitConnection.
 	target *primary
 	cancel context.CancelFunc
-	// done is closed when result and err are set.
-	done   chan struct{}
-	result *session
-	err    error
+	// done is closed when result, err and hasTimedOut are set.
+	done        chan struct{}
+	result      *session
+	err         error
+	hasTimedOut bool
 }
 
-func (d *database) startAttempt(target *primary) *connectAttempt {
-	ctx, cancel := context.WithCancel(target.ctx)
-	a := &connectAttempt{target: target, cancel: cancel, done: make(chan struct{}), result: d.newSession()}
+func (d *database) startAttempt(ctx context.Context, hostIndex int, timeout time.Duration) *connectAttempt {
+	ctx, cancel := context.WithCancel(ctx)
+	a := &connectAttempt{cancel: cancel, done: make(chan struct{}), result: d.newSession()}
 	go func() {
 		defer close(a.done)
 		defer cancel()
-		a.err = a.result.connect(ctx, target.hostIndex, maxAttemptDuration)
+		startTime := time.Now()
+		a.err = a.result.connect(ctx, hostIndex, timeout)
+		a.hasTimedOut = a.err != nil && time.Since(startTime) >= timeout
 	}()
 	return a
+}
+
+// moveConnectionTo returns the error of the attempt, or else gives its connection to s. a.done must be closed.
+func (a *connectAttempt) moveConnectionTo(s *session) error {
+	if a.err == nil {
+		s.connection, s.server, a.result.connection = a.result.connection, a.result.server, nil
+	}
+	return a.err
 }
 
 func (a *connectAttempt) hasFailed() bool {
@@ -56,7 +68,8 @@ func (a *connectAttempt) discard() {
 func (s *session) awaitConnection(ctx context.Context, target *primary) error {
 	if s.attempt == nil || s.attempt.target != target || s.attempt.hasFailed() {
 		s.close()
-		s.attempt = s.database.startAttempt(target)
+		s.attempt = s.database.startAttempt(target.ctx, target.hostIndex, maxAttemptDuration)
+		s.attempt.target = target
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()

@@ -175,13 +175,33 @@ func (s *session) connect(ctx context.Context, hostIndex int, timeout time.Durat
 	return err
 }
 
-// findPrimary connects to the first host, counting from firstIndex, that accepts writes.
+// findPrimary connects to the first host, counting from firstIndex, that accepts writes. It dials all hosts at once,
+// so that the silent ones share one connectTimeout.
 func (s *session) findPrimary(ctx context.Context, firstIndex int) (err error) {
-	for offset := range s.database.hosts {
-		hostErr := s.connect(ctx, (firstIndex+offset)%len(s.database.hosts), connectTimeout)
+	s.close()
+	attempts := make([]*connectAttempt, len(s.database.hosts))
+	for hostIndex := range attempts {
+		attempts[hostIndex] = s.database.startAttempt(ctx, hostIndex, connectTimeout)
+	}
+	defer func() {
+		for _, attempt := range attempts {
+			attempt.discard()
+		}
+	}()
+	hasWaitedForTimeout := false
+	for offset := range attempts {
+		hostIndex := (firstIndex + offset) % len(attempts)
+		attempt := attempts[hostIndex]
+		<-attempt.done
+		hostErr := attempt.moveConnectionTo(s)
+		if hostErr != nil && hasWaitedForTimeout && !attempt.hasTimedOut {
+			// The host may have been promoted during that wait.
+			hostErr = s.connect(ctx, hostIndex, connectTimeout)
+		}
 		if hostErr == nil {
 			return nil
 		}
+		hasWaitedForTimeout = hasWaitedForTimeout || attempt.hasTimedOut
 		err = errors.Join(err, hostErr)
 	}
 	return err

@@ -5,7 +5,6 @@ package postgres
 import (
 	"errors"
 	"fmt"
-	"net"
 	"strings"
 	"testing"
 	"time"
@@ -108,27 +107,4 @@ func TestKnownIssueLongRangeDeleteRefusesOtherCommits(t *testing.T) {
 		}
 	}
 	knownissue.ExpectFailure(t, "suspect-29", symptom)
-}
-
-func TestKnownIssueSilentHostsDelayFailover(t *testing.T) {
-	t.Parallel()
-	primary := pgtest.StartCluster(t).GetPrimary()
-	addresses := primary.Address
-	for range 2 {
-		silent, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = silent.Close() })
-		addresses = silent.Addr().String() + "," + addresses
-	}
-	hosts, err := parseURL(strings.Replace(primary.GetURL(), primary.Address, addresses, 1), "test")
-	require.NoError(t, err)
-	s := (&database{hosts: hosts, schema: DefaultSchema}).newSession()
-	defer s.close()
-	startTime := time.Now()
-	require.Eventually(t, func() bool { return s.findPrimary(t.Context(), 0) == nil }, time.Minute, time.Millisecond)
-	var symptom error
-	if elapsed := time.Since(startTime); elapsed > 2500*time.Millisecond {
-		symptom = fmt.Errorf("the search for the primary took %s, expected at most 2.5 s", elapsed)
-	}
-	knownissue.ExpectFailure(t, "postgres-silent-hosts", symptom)
 }
