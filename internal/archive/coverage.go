@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
 )
 
 // An archive promises every version from its start through its head. The start is the end of the first base, and the
@@ -35,7 +37,13 @@ func (r *repository) raiseStart(ctx context.Context, c *catalog, version uint64)
 	if len(c.startVersions) > 0 && version <= c.getStartVersion() {
 		return nil
 	}
-	return r.putObject(ctx, getStartName(version), nil)
+	err := r.putObject(ctx, getStartName(version), nil)
+	// A full XFS volume refuses even an empty file.
+	if renamer, canRename := r.objects.(objectstore.Renamer); err != nil && canRename && len(c.startVersions) > 0 &&
+		renamer.Rename(ctx, getStartName(c.getStartVersion()), getStartName(version)) == nil {
+		return nil
+	}
+	return err
 }
 
 // getStartVersion returns the first version that the archive promises.

@@ -64,6 +64,16 @@ func (d *directory) putFile(
 	})
 }
 
+func (d *directory) Rename(ctx context.Context, oldName, newName string) error {
+	return d.runCall(ctx, func() error {
+		path := d.getPath(newName)
+		if err := os.Rename(d.getPath(oldName), path); err != nil {
+			return err
+		}
+		return dirsync.Sync(vfs.Default, filepath.Dir(path))
+	})
+}
+
 // createDirectory creates the directory at relativePath below the root, and its missing parents.
 func (d *directory) createDirectory(relativePath string) error {
 	path := filepath.Join(d.root, relativePath)
