@@ -6,13 +6,15 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/knownissue"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 )
@@ -36,32 +38,74 @@ func (c *testCluster) waitUntilLogIsReady(process *testProcess) {
 	})
 }
 
-// With one read for each of the small entries, every fetch would time out.
-func TestRestartedStoreCatchesUpWhileLogReadsOfAllPeersAreSlow(t *testing.T) {
-	t.Parallel()
-	const readDelay, smallBatchCount = 20 * time.Millisecond, 200
-	var slowNames atomic.Pointer[[]string]
-	slowNames.Store(&[]string{})
-	c := startCluster(t, withConfig(defaultLayout, func(config *Config) {
+// startWithSlowLogReads returns a cluster in which each read of the log takes 20 ms on the processes in slowNames.
+func startWithSlowLogReads(t *testing.T) (c *testCluster, slowNames *sync.Map) {
+	slowNames = &sync.Map{}
+	c = startCluster(t, withConfig(defaultLayout, func(config *Config) {
 		name, isLogRead := config.Endpoint.Name, matchReads(".segment")
+		config.FeedRetention = store.DefaultFeedRetention
 		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if isLogRead(operation) && slices.Contains(*slowNames.Load(), name) {
-				time.Sleep(readDelay)
+			if _, isSlow := slowNames.Load(name); isSlow && isLogRead(operation) {
+				time.Sleep(20 * time.Millisecond)
 			}
 			return nil
 		}))
 	}))
+	t.Cleanup(slowNames.Clear)
+	return c, slowNames
+}
+
+// evictSmallBatches applies batches whose separate slow reads take 4 s, and evicts them from the log cache of process.
+func (w *workload) evictSmallBatches(process *testProcess) {
+	for range 200 {
+		w.Apply(w.NewWinner(storetest.Put("key", "small")))
+	}
+	w.evictLogCache(process)
+}
+
+// With one read for each of the small entries, every fetch would time out.
+func TestRestartedStoreCatchesUpWhileLogReadsOfAllPeersAreSlow(t *testing.T) {
+	t.Parallel()
+	c, slowNames := startWithSlowLogReads(t)
 	w, restarted := c.startWorkload(), c.processes[2]
 	c.stop(restarted)
 	w.Backends = c.getBackends()
-	for range smallBatchCount {
-		w.Apply(w.NewWinner(storetest.Put("key", "small")))
-	}
-	w.evictLogCache(c.processes[0])
-	slowNames.Store(&[]string{c.processes[0].name, c.processes[1].name})
-	defer slowNames.Store(&[]string{})
+	w.evictSmallBatches(c.processes[0])
+	slowNames.Store(c.processes[0].name, true)
+	slowNames.Store(c.processes[1].name, true)
 	c.start(restarted)
 	c.waitUntilLogIsReady(restarted)
+}
+
+// With all of the small batches in one chunk, every attempt would time out.
+func TestHistoryAdvancesWhileAllLogReadsAreSlow(t *testing.T) {
+	t.Parallel()
+	c, slowNames := startWithSlowLogReads(t)
+	w := c.startWorkload()
+	w.evictSmallBatches(c.processes[0])
+	w.checkAll()
+	for _, process := range c.processes {
+		slowNames.Store(process.name, true)
+	}
+	const expectedVersion = 20
+	errReached := errors.New("expectedVersion was read")
+	c.waitUntil(func() error {
+		var version uint64
+		err := c.processes[0].FollowChanges(c.newContext(), 0, func(changes *store.Changes) error {
+			for _, write := range changes.Writes {
+				version++
+				require.Equal(t, version, write.Version)
+			}
+			if version >= expectedVersion {
+				return errReached
+			}
+			return nil
+		})
+		if errors.Is(err, errReached) {
+			return nil
+		}
+		return fmt.Errorf("the history ended at version %d: %w", version, err)
+	})
 }
 
 // transferLeadership waits until target leads partition 0.

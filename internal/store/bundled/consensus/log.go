@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/wal"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -182,6 +183,39 @@ func (l *Log) RequestReadIndex(done func(index uint64, err error)) {
 // ReadEntries returns the committed entries with indexes. It returns txn.ErrTruncated if one is not above the
 // snapshot index.
 func (l *Log) ReadEntries(indexes []uint64) ([]Entry, error) {
+	entries, err := l.collectCommittedEntries(indexes)
+	if err == nil {
+		err = l.loadEntries(entries)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return entries, nil
+}
+
+// ReadLeadingEntries is ReadEntries, but omits the remaining entries once reads from the disk have taken maxDuration.
+func (l *Log) ReadLeadingEntries(indexes []uint64, maxDuration time.Duration) ([]Entry, error) {
+	entries, err := l.collectCommittedEntries(indexes)
+	if err != nil {
+		return nil, err
+	}
+	start := time.Now()
+	for offset := range entries {
+		if !isPlaceholder(entries[offset].Data) {
+			continue
+		}
+		if err := l.loadEntries(entries[offset : offset+1]); err != nil {
+			return nil, err
+		}
+		if time.Since(start) >= maxDuration {
+			return entries[:offset+1], nil
+		}
+	}
+	return entries, nil
+}
+
+// collectCommittedEntries is ReadEntries with placeholder data for evicted entries.
+func (l *Log) collectCommittedEntries(indexes []uint64) ([]Entry, error) {
 	entries := make([]Entry, 0, len(indexes))
 	err := l.call(func(r *replica) error {
 		for _, index := range indexes {
@@ -195,13 +229,7 @@ func (l *Log) ReadEntries(indexes []uint64) ([]Entry, error) {
 		}
 		return nil
 	})
-	if err == nil {
-		err = l.loadEntries(entries)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return entries, nil
+	return entries, err
 }
 
 // Compact discards the entries through index, in the background. snapshot is the state after

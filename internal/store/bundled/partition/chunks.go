@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -11,6 +12,9 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
+
+// maxChunkReadDuration ends a chunk whose records come from a slow disk, so that its reader does not time out.
+const maxChunkReadDuration = 100 * time.Millisecond
 
 func (r *Replica) getIndex(kind clusterpb.StreamRequest_Kind) *recordIndex {
 	if kind == clusterpb.StreamRequest_KIND_BATCHES {
@@ -71,10 +75,11 @@ func (r *Replica) readChunk(index *recordIndex, position uint64) (*pb.Chunk, err
 	for _, ref := range refs {
 		logIndexes = append(logIndexes, ref.logIndex)
 	}
-	entries, err := r.Log.ReadEntries(logIndexes)
+	entries, err := r.Log.ReadLeadingEntries(logIndexes, maxChunkReadDuration)
 	if err != nil {
 		return nil, err
 	}
+	refs = refs[:len(entries)]
 	builder := r.newChunkBuilder(position, refs[len(refs)-1].end)
 	for offset, ref := range refs {
 		data, err := r.expandRecord(ref.logIndex, entries[offset].Data)
