@@ -16,6 +16,6 @@ Found by an independent model-run test of backups.
 
 **Assumption.** Only archivers of this release delete rows. One of an earlier release deletes after its own `--retention`, which may be below 30 minutes.
 
-**Tests.** `TestRetentionKeepsSegmentUntilItsPutsHaveExpired` fails without the first fix. `TestErasureWaitsForPutOfSegmentThatRetentionMayDelete` and `TestErasureWaitsForPutOfPartOnlyIfRetentionMayDeleteIt` fail without the second.
+**Tests.** `TestRetentionKeepsSegmentUntilItsPutsHaveExpired` fails without the first fix. `TestErasureWaitsForPutOfSegmentThatRetentionMayDelete` and `TestErasureWaitsForPutOfPartOnlyIfRetentionMayDeleteIt` fail without the second. On SeaweedFS, one of two archivers got 504 for a segment for 19 minutes, and the retention deleted it at 30. Without the second fix `erase` exited with 0, and the last of those PUTs then succeeded, although in that run its segment had no erased value. With the fix, `erase --timeout 30s` named the write and exited with 7. Each ran once.
 
 **Cost.** A bucket with a shorter `--retention` keeps 30 minutes of bases and log. An unanswered PUT delays erasures for 15 minutes if it follows a long outage, or belongs to a base that has run for over 15 minutes or started on an idle cluster.
