@@ -19,5 +19,6 @@
 
 - Skipping lost deadlines: expiry would pass them, so their keys would never expire if a disk brought them back. Deleting those keys blindly is unsafe too, because an index entry can be obsolete.
 - Serving the rows that a lost range has: they may come from an unfinished import, whose reads are undefined, and exports omit the range, so a move would drop them again.
+- Ending a prefetch at the first `STORAGE_CORRUPT`: one request has the keys of many transactions, so the others would be deferred too, and an abandoned prefetch counts toward a handover of the lease.
 
 Damage that the [parity files](flipped-bit-lost-wide-range.md) cover does not lead to this state. `TestKnownIssueBlockLostOnAllCopiesAffectsOtherWork` shows the first two symptoms.

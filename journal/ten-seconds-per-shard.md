@@ -6,7 +6,7 @@
 
 **Cause.** An import waits twice for a checkpoint and the 5 s of its snapshots, and a store imports one shard at a time.
 
-**Not fixed.** Ending snapshots early on all importing stores would break their promised 5 s. Overlapping the imports was not built.
+**Not fixed.** Ending snapshots early on all importing stores would break their promised 5 s. Overlapping the imports was not built. By reading, neither wait can simply be dropped: tables may be ingested only above a base that has the earlier deletes of the range, and may be read only from a base that has them.
 
 **Tests.** `TestKnownIssueImportsTakeTenSecondsPerShard`, on real processes and in the simulation.
 
