@@ -124,7 +124,7 @@ func testAuditAndRollback(t *testing.T, undo undoFunction) {
 	startArchiver(t, source, directory, "1h")
 	waitForArchivedVersion(t, source, directory, 0)
 	commit(t, source.Clients[0], newAdd(key, 10))
-	commit(t, source.Clients[0], newAdd("player/bob/gold", 10))
+	otherExploit := commit(t, source.Clients[0], newAdd("player/bob/gold", 10))
 	expected := commit(t, source.Clients[0], newAdd(key, 1_000_000))
 	waitForArchivedVersion(t, source, directory, expected.Version)
 
@@ -154,6 +154,12 @@ func testAuditAndRollback(t *testing.T, undo undoFunction) {
 	}
 	require.NoError(t, recipes.TradeItem(t.Context(), live, "1", "bob", "alice", "sword", 1))
 	require.Equal(t, expectedKeys, listPlayerKeys(t, live), "the ID of an undone trade stays used")
+
+	waitForArchivedVersion(t, source, directory, commit(t, source.Clients[0], newPut("marker", "1")).Version)
+	history = runScript(blocks[2][1])
+	require.NoError(t, undo(t, source, target, history, exploit.Version))
+	require.ErrorContains(t, undo(t, source, target, history, otherExploit.Version), "is the undo of another exploit")
+	require.Equal(t, expectedKeys, listPlayerKeys(t, live))
 }
 
 func TestUndoRevertsExactlyTheDependentTransactions(t *testing.T) {

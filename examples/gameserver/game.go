@@ -43,6 +43,9 @@ type trade struct {
 // runTrade is a read-modify-write transaction. It takes effect at most once per trade ID, however
 // often and on whichever game server it is called. beforeCommit is for the crash scenario.
 func (g *game) runTrade(ctx context.Context, t trade, beforeCommit func()) (*seqkv.Outcome, error) {
+	if t.Price < 0 {
+		return nil, fmt.Errorf("price is %d, expected at least 0", t.Price)
+	}
 	outcome, err := g.db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
 		item, err := tx.Get(ctx, g.getItemKey(t.Seller, t.Item))
 		if err != nil {
@@ -52,7 +55,7 @@ func (g *game) runTrade(ctx context.Context, t trade, beforeCommit func()) (*seq
 			return errItemMissing
 		}
 		tx.Delete(item.Key)
-		g.sellItem(tx, t.Buyer, t.Item, item.Value, t.Price)
+		g.sellItem(tx, t.Buyer, t.Item, item.Value, t.Price, seqkv.WithExpireTime(item.ExpireTime))
 		tx.Add(g.getGoldKey(t.Seller), t.Price)
 		if beforeCommit != nil {
 			beforeCommit()
@@ -73,9 +76,9 @@ func (g *game) buyFromSale(ctx context.Context, buyer, item string, price int64)
 	return g.explainFailure(err, item)
 }
 
-func (g *game) sellItem(tx *seqkv.Txn, buyer, item string, value []byte, price int64) {
+func (g *game) sellItem(tx *seqkv.Txn, buyer, item string, value []byte, price int64, options ...seqkv.PutOption) {
 	tx.RequireAbsent(g.getItemKey(buyer, item))
-	tx.Put(g.getItemKey(buyer, item), value)
+	tx.Put(g.getItemKey(buyer, item), value, options...)
 	tx.Add(g.getGoldKey(buyer), -price, seqkv.WithMin(0))
 }
 

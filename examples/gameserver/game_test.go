@@ -4,8 +4,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/seqkvtest"
 )
 
@@ -29,6 +31,23 @@ flash sale: 200 buyers, 50 sold, 0 left
 crash: 5 trades of 10 gold, grace has 50 of 100 gold`)
 		})
 	}
+}
+
+func TestTradeKeepsDeadlineAndRefusesNegativePrice(t *testing.T) {
+	const expireTime = 9_000_000_000_123_456
+	g := &game{db: seqkvtest.StartCluster(t).DB}
+	_, err := g.db.RunTransaction(t.Context(), func(tx *seqkv.Txn) error {
+		tx.Put(g.getItemKey("alice", "pass"), nil, seqkv.WithExpireTime(expireTime))
+		return nil
+	})
+	require.NoError(t, err)
+	_, err = g.runTrade(t.Context(), trade{ID: "1", Seller: "alice", Buyer: "bob", Item: "pass", Price: -1}, nil)
+	assert.ErrorContains(t, err, "price is -1")
+	_, err = g.runTrade(t.Context(), trade{ID: "1", Seller: "alice", Buyer: "bob", Item: "pass"}, nil)
+	require.NoError(t, err)
+	response, err := g.db.Read(t.Context(), seqkv.ReadRequest{Keys: [][]byte{g.getItemKey("bob", "pass")}})
+	require.NoError(t, err)
+	require.EqualValues(t, expireTime, response.Entries[0].ExpireTime)
 }
 
 func TestFailedTradeHasNoEffect(t *testing.T) {

@@ -235,6 +235,9 @@ def undo_exploit(live: seqkv.Client, restored: seqkv.Client, history: Iterable[s
                 kept_items.update((item.key, item) for item in group)
     if not versions:
         raise LookupError(f"history has no transaction with version {exploit_version}")
+    for key, undo_version in versions.items():
+        if key.startswith(b"undo/") and key != b"undo/%d" % exploit_version:
+            raise ValueError(f"version {undo_version} is the undo of another exploit, which would take effect again")
     # A range delete is an item with an empty key.
     if b"" in versions or any(start <= key < end for key in versions for start, end in deleted_ranges):
         raise ValueError("a transaction to undo deletes a range, or a key to undo is in a deleted range")

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/seqkv/seqkv"
@@ -81,6 +82,8 @@ func planUndo(history io.Reader, exploitVersion uint64) (*undoPlan, error) {
 			switch {
 			case key == "" && isUndone:
 				return nil, fmt.Errorf("version %d deletes a range, which cannot be undone", event.Version)
+			case isUndone && strings.HasPrefix(key, "undo/") && key != fmt.Sprint("undo/", exploitVersion):
+				return nil, fmt.Errorf("version %d is the undo of another exploit, which would take effect again", event.Version)
 			case key == "":
 				deletedRanges = append(deletedRanges, seqkv.Range{
 					Start: append(change.StartBase64, change.Start...), End: append(change.EndBase64, change.End...),

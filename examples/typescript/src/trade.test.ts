@@ -52,6 +52,24 @@ async function startServer(t: TestContext, handlers: Partial<KVServiceServer>, r
   return proxied;
 }
 
+test("a trade keeps the item's deadline", async () => {
+  const trade = createTrade();
+  await prepareTrade(client, trade, 100n);
+  const getKey = (player: string) => Buffer.from(`player/${player}/item/${trade.item}`);
+  const expireTime = new Date("2200-01-01T00:00:00.123Z");
+  const { transactionId } = await client.read([]);
+  await client.commit({ transactionId, mutations: [{ put: { key: getKey(trade.seller), expireTime } }] });
+  assert.equal((await runTrade(client, trade)).kind, "committed");
+  assert.deepEqual((await client.read([getKey(trade.buyer)])).entries[0]!.expireTime, expireTime);
+});
+
+test("a negative price is refused", async () => {
+  const trade = { ...createTrade(), price: -1n };
+  await prepareTrade(client, trade, 100n);
+  await assert.rejects(runTrade(client, trade), RangeError);
+  assert.equal(await getGold(client, trade.buyer), 100n);
+});
+
 test("concurrent repeats of a trade commit once", async () => {
   const trade = createTrade();
   await prepareTrade(client, trade, 100n);

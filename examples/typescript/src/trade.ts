@@ -42,6 +42,9 @@ export async function getGold(client: Client, player: string): Promise<bigint> {
 
 /** Moves the item to the buyer and the price to the seller, at most once per trade.id. */
 export async function runTrade(client: Client, trade: Trade): Promise<TradeResult> {
+  if (trade.price < 0n) {
+    throw new RangeError(`price is ${trade.price}, expected at least 0`);
+  }
   const idempotencyKey = Buffer.from(`trade/${trade.id}`);
   const sellerKey = getItemKey(trade.seller, trade.item);
   const buyerKey = getItemKey(trade.buyer, trade.item);
@@ -65,7 +68,8 @@ export async function runTrade(client: Client, trade: Trade): Promise<TradeResul
       conditions: [{ key: buyerKey, exists: false }],
       mutations: [
         { delete: { key: sellerKey } },
-        { put: { key: buyerKey, value: item!.value } },
+        // A Date rounds the deadline down to a millisecond.
+        { put: { key: buyerKey, value: item!.value, expireTime: item!.expireTime } },
         { add: { key: getGoldKey(trade.buyer), delta: -trade.price, min: 0n } },
         { add: { key: getGoldKey(trade.seller), delta: trade.price } },
       ],
