@@ -16,4 +16,6 @@ suspect-30. Noted by a model in the design of [cluster time](cluster-time.md), w
 
 **Rejected.** Never forgetting a gateway: one that is gone for good would end the correction. Setting the clock of the returning gateway back: its readers rely on a clock that never goes back. Either risk is larger than one abort, which is final and which the libraries retry.
 
+**Considered, not built.** A gateway without a heartbeat for 10 minutes could slow down by itself while it is ahead of its wall clock. A paused one would have to do so retroactively, before its first reading, which changes the clock that both backends share.
+
 **Test.** `TestKnownIssueReturningGatewayStepsClusterTime`. It deletes the gateway's row itself instead of waiting 10 minutes.
