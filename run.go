@@ -184,7 +184,7 @@ func (tx *Txn) runAttempt(ctx context.Context, function func(*Txn) error) (*Outc
 			return nil, tx.err
 		}
 	}
-	if ctx.Err() == nil && (tx.err == nil || tx.localOutcome != nil && tx.localOutcome.Status != StatusDuplicate) {
+	if tx.err == nil || tx.localOutcome != nil && tx.localOutcome.Status != StatusDuplicate {
 		if err := tx.checkExpiredItems(ctx); err != nil {
 			return nil, err
 		}

@@ -11,3 +11,5 @@ security-1 was found by an independent model-run test of the network protocols.
 **Tests.** `TestRevocationAppliesToCallsDuringTheReload` and `TestIdleProcessMeasuresHowLongTheTokenFileIsMissing` in `internal/security`. Both failed before.
 
 **Cost.** Once per second, calls wait for one read of the token file. The first form of the fix made all calls wait for as long as that read hung, which an independent model-run test of the fix found. They now wait until 2 s after its start, and a read that hangs for 10 s counts as an unreadable file (`TestBlockedReadOfTheTokenFileBlocksNoCall`). An idle process reads the file once per second.
+
+**Open.** A read that never returns blocks all later reloads, even of a file that has replaced it, so all tokens stay refused until a restart. An independent model-run test of the clients found that with a FIFO (`TestKnownIssueBlockedReadStopsTokenReloads`). Certificates have the same reloader. A new read beside each hung one was considered and not built: each holds a thread, so a hung mount would either exhaust the threads or reach a limit and block again.

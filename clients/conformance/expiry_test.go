@@ -3,7 +3,9 @@
 package conformance
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -418,6 +420,40 @@ func TestTransactionFailsIfExpiredKeyCannotBeChecked(t *testing.T) {
 			finished := <-channel
 			assert.Equal(t, "UNAVAILABLE", finished.Reason, "%s: %s", name, finished.Message)
 			assert.True(t, finished.Attempts[0].Reads[1].Items[0].Exists, name)
+		}
+	})
+}
+
+func TestCanceledTransactionReportsNoUncheckedFailure(t *testing.T) {
+	t.Parallel()
+	forEachLibrary(t, func(t *testing.T, tested library) {
+		if tested.usesRESP() && tested.name != "csharp" {
+			t.Skip("the library has no cancellation")
+		}
+		db := seqkvtest.StartCluster(t).DB
+		key := []byte("session")
+		_, err := db.RunTransaction(t.Context(), func(tx *seqkv.Txn) error { tx.Put(key, []byte("7")); return nil })
+		require.NoError(t, err)
+		database := unsequencedDatabase{&overdueDatabase{DB: db, expireTime: db.NewID().Time() - time.Hour.Microseconds()}}
+		address := serve(t, tested, security.Policy{}, database)
+		if tested.usesRESP() {
+			tested.runProgram(t, address, "case", "cancel-after-expired-read")
+			return
+		}
+		client, err := seqkv.Dial(t.Context(), address)
+		require.NoError(t, err)
+		defer client.Close()
+		for _, maximum := range []int64{5, 10} {
+			ctx, cancel := context.WithCancel(t.Context())
+			_, err = client.RunTransaction(ctx, func(tx *seqkv.Txn) error {
+				defer cancel()
+				_, err := tx.Get(ctx, []byte("player"))
+				require.NoError(t, err)
+				tx.Add(key, 1, seqkv.WithMax(maximum))
+				_, err = tx.Get(ctx, key)
+				return cmp.Or(err, errors.New("the sum is too high"))
+			})
+			assert.ErrorIs(t, err, context.Canceled, "maximum is %d", maximum)
 		}
 	})
 }

@@ -20,6 +20,7 @@ static class Cases
         "no-free-descriptor" => TestNoFreeDescriptorAsync(),
         "unlimited-retries" => IncrementAsync(client, "conflict", new() { RetryTimeout = Timeout.InfiniteTimeSpan }),
         "silent-first-address" => TestSilentFirstAddressAsync(),
+        "cancel-after-expired-read" => TestCancelAfterExpiredReadAsync(),
         _ => throw new ArgumentException($"unknown case {name}"),
     };
 
@@ -29,6 +30,19 @@ static class Cases
             transaction.Add(key, 1);
             return Task.CompletedTask;
         }, options);
+
+    // In the node of expiry_test.go, the key "session" has expired.
+    private static async Task TestCancelAfterExpiredReadAsync()
+    {
+        using var source = new CancellationTokenSource();
+        await RequireThrowsAsync<SeqkvException>(() => client.RunTransactionAsync(async transaction =>
+        {
+            await transaction.GetAsync("player");
+            await transaction.GetAsync("session");
+            await source.CancelAsync();
+            throw new InvalidOperationException("the session exists");
+        }, cancellation: source.Token));
+    }
 
     private static async Task TestCommitAfterWatchAsync(Client watching)
     {

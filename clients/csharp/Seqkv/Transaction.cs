@@ -261,7 +261,8 @@ namespace Seqkv
                 }
                 return ((readError as OutcomeException)?.Outcome, readError);
             }
-            catch (Exception) when (expiredKeys != null && !cancellation.IsCancellationRequested)
+            catch (Exception failure) when (
+                expiredKeys != null && !(failure is OperationCanceledException && cancellation.IsCancellationRequested))
             {
                 if (await CheckExpiredAsync().ConfigureAwait(false) is SeqkvException error) return (null, error);
                 throw;

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +15,9 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
+
+// searchLogInterval is the time between two warnings that no cluster has been identified.
+const searchLogInterval = 10 * time.Second
 
 var errNoCluster = errors.New("no store of a cluster has answered")
 
@@ -40,6 +44,7 @@ func (c *Client) IdentifyCluster(ctx context.Context) error {
 // awaitClusterID repeats identifyCluster until ctx ends or a store refuses the handshake.
 func (c *Client) awaitClusterID(ctx context.Context) error {
 	var lastErr error
+	logTime := time.Now()
 	for delay := timing.MinRetryDelay; ; delay = timing.DoubleRetryDelay(delay) {
 		err := c.identifyCluster(ctx, timing.AttemptTimeout+4*delay)
 		if err == nil || errors.Is(err, txn.ErrIncompatible) {
@@ -47,6 +52,10 @@ func (c *Client) awaitClusterID(ctx context.Context) error {
 		}
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
+		}
+		if ctx.Err() == nil && time.Since(logTime) >= searchLogInterval {
+			logTime = time.Now()
+			slog.Warn("waiting for a store", "stores", c.config.Addresses, "error", err)
 		}
 		if !wakeup.Sleep(ctx, delay) {
 			return newSearchError(c.config.Addresses, errors.Join(lastErr, ctx.Err()))
