@@ -1,10 +1,10 @@
-# An import collapses on a slow link (open)
+# An import collapsed on a slow link
 
 Found by an independent model-run test of the operator's tools, as conflicts without other writers.
 
 **Symptom.** Imports of 16 MiB through a proxy that limits the upload, one run each unless two figures are given:
 
-| Link | `--concurrency` | 90a87b3 | This release |
+| Link | `--concurrency` | 90a87b3 | Before the fix |
 |---|---|---|---|
 | 1.2 MB/s | 16 | 15 s | 42 and 38 s, with 11 and 21 conflicts |
 | 0.4 MB/s | 16 | Exit code 7 after 121 s | The same |
@@ -12,4 +12,8 @@ Found by an independent model-run test of the operator's tools, as conflicts wit
 
 **Cause.** The 16 transactions share the link, so each needs more than the 5 s of a call and is sent again. Since the [fix for delayed chunks](import-delayed-chunk.md) each also has a read version, which by then can have left the conflict window.
 
-**Test.** `TestKnownIssueImportFailsOverSlowLink`.
+**Fix.** The import starts with one transaction in flight. Each commit below 1.5 s adds one, up to `--concurrency`, and each slower one halves them. The two imports with 16 now take 15 s and 45 s, without conflicts.
+
+**Test.** `TestImportProgressesOverSlowLink` fails without the fix.
+
+**Cost.** The default concurrency is reached after four round trips, and a cluster whose commits take over 1.5 s gets one transaction at a time.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -46,9 +47,10 @@ type chunk struct {
 	byteCount          int64
 	getSortedKeyHashes func() []uint64
 
-	// finished is closed when commitErr, and the number and size of the puts that were left out, are set.
+	// finished is closed when commitErr, commitDuration, and the number and size of the puts that were left out, are set.
 	finished                      chan struct{}
 	commitErr                     error
+	commitDuration                time.Duration
 	expiredKeyCount, expiredBytes int64
 }
 

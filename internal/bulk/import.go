@@ -18,6 +18,9 @@ const (
 	maxChunkConflicts = 4
 	// Any other chunk then keeps each key for attemptsPerReadKey attempts, so that the sequencer reserves it for the retry.
 	attemptsPerReadKey = 6
+	// slowCommitDuration is the duration of a chunk's commit that halves the transactions in flight. Their number can
+	// double before that, and each must still arrive within the 5 s of a call and of its read version.
+	slowCommitDuration = 1500 * time.Millisecond
 )
 
 // ImportOptions configures Import.
@@ -54,9 +57,10 @@ func Import(ctx context.Context, db Database, input io.Reader, options ImportOpt
 	summary := Summary{LineCount: options.SkippedLineCount}
 	var inFlight []*chunk
 	var inputErr error
+	maxInFlight := 1
 	for inputErr == nil || len(inFlight) > 0 {
 		next, oldestFinished := chunks, (chan struct{})(nil)
-		if inputErr != nil || len(inFlight) == options.Concurrency {
+		if inputErr != nil || len(inFlight) >= maxInFlight {
 			next = nil
 		}
 		if len(inFlight) > 0 {
@@ -72,6 +76,11 @@ func Import(ctx context.Context, db Database, input io.Reader, options ImportOpt
 			inFlight = inFlight[1:]
 			if c.commitErr != nil {
 				return summary, fmt.Errorf("lines %d to %d: %w", c.firstLine, c.firstLine+c.lineCount-1, c.commitErr)
+			}
+			if c.commitDuration >= slowCommitDuration {
+				maxInFlight = max(maxInFlight/2, 1)
+			} else if len(c.puts) > 0 {
+				maxInFlight = min(maxInFlight+1, options.Concurrency)
 			}
 			summary.LineCount += c.lineCount
 			summary.KeyCount += int64(len(c.puts)) - c.expiredKeyCount
@@ -126,7 +135,9 @@ func (c *chunk) commit(ctx context.Context, db Database, earlier []*chunk) {
 			}
 		}
 	}
+	startTime := time.Now()
 	c.commitErr = c.commitPuts(ctx, db)
+	c.commitDuration = time.Since(startTime)
 }
 
 // commitPuts declares a read of one of the keys that it writes. A request that is delayed until a resumed import has

@@ -2,7 +2,6 @@ package bulk_test
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/bulk"
-	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/seqkvtest"
 )
 
@@ -52,8 +50,8 @@ func startSlowUploadProxy(t *testing.T, target string, bytesPerSecond rate.Limit
 	return listener.Addr().String()
 }
 
-// The import would fail after two minutes. The test ends it once the link has carried the size of eight transactions.
-func TestKnownIssueImportFailsOverSlowLink(t *testing.T) {
+// The test ends the import once the link has carried the size of eight transactions.
+func TestImportProgressesOverSlowLink(t *testing.T) {
 	t.Parallel()
 	const bytesPerSecond, maxUploadedBytes, defaultConcurrency = 400_000, 4 << 20, 16
 	lines, _ := newLines(10_000)
@@ -69,9 +67,5 @@ func TestKnownIssueImportFailsOverSlowLink(t *testing.T) {
 	summary, err := bulk.Import(ctx, cluster.Dial(t), strings.NewReader(strings.Join(lines, "")),
 		bulk.ImportOptions{Concurrency: defaultConcurrency, OnProgress: func(bulk.Summary) {}})
 	require.ErrorIs(t, err, context.Canceled)
-	var symptom error
-	if summary.ByteCount < maxUploadedBytes/4 {
-		symptom = fmt.Errorf("%d bytes are imported after an upload of %d", summary.ByteCount, uploadedBytes.Load())
-	}
-	knownissue.ExpectFailure(t, "import-over-slow-link", symptom)
+	require.GreaterOrEqual(t, summary.ByteCount, int64(maxUploadedBytes/4))
 }
