@@ -26,6 +26,30 @@ func IsLossyBetween(earlierTerm, laterTerm uint64) bool {
 	return laterTerm/lossyTermIncrement > earlierTerm/lossyTermIncrement
 }
 
+// membershipSource has the committed membership of a log whose last entry has lastTerm, followed by any later ones.
+type membershipSource struct {
+	lastTerm    uint64
+	memberships []*logpb.Membership
+}
+
+// listSurvivingMemberships returns the memberships of each source, without those that a forced recovery before
+// newestTerm can have discarded. Such a membership can have the highest index, and a replica that it lacks would count
+// as removed. So a log that ends before that recovery only confirms a membership that a later log has too.
+func listSurvivingMemberships(sources []membershipSource, newestTerm uint64) (lists [][]*logpb.Membership) {
+	for _, source := range sources {
+		if !IsForcedBetween(source.lastTerm, newestTerm) {
+			lists = append(lists, source.memberships)
+		}
+	}
+	surviving := slices.Concat(lists...)
+	for _, source := range sources {
+		if IsForcedBetween(source.lastTerm, newestTerm) && slices.ContainsFunc(surviving, source.memberships[0].EqualVT) {
+			lists = append(lists, source.memberships[:1])
+		}
+	}
+	return lists
+}
+
 // SetCopiesCurrent says for the following ForceRecovery whether the logs of the members with Config.IsCopy count as
 // intact. With nil, the replica does not recover while that decides whether entries can be lost.
 func (l *Log) SetCopiesCurrent(areCurrent *bool) {

@@ -1,10 +1,14 @@
 package consensus
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
 )
 
 func TestTermShowsWhetherForcedRecoveryCanLoseEntries(t *testing.T) {
@@ -122,4 +126,68 @@ func TestRecoveringReplicaCommitsOnlyPrefixOfCommittedTerm(t *testing.T) {
 	require.Less(t, survivor.commit, last.index, "a later leader may have replaced the entry")
 	survivor.observeCommitted(position{term: last.term, index: last.index + 1})
 	require.Equal(t, last.index, survivor.commit)
+}
+
+// The discarded history has replaced survivor by a spare node, at an index above every membership of the new history.
+func TestDiscardedMembershipRemovesNoReplica(t *testing.T) {
+	for _, isEmptied := range []bool{false, true} {
+		s := newSimulator(1, 4, "")
+		s.bootstrapGroup(3)
+		s.commitEntry()
+		s.runFor(time.Second)
+		returning, spare := s.findLeader(), s.nodes[3]
+		survivor, peer := s.nodes[(returning.number+1)%3], s.nodes[(returning.number+2)%3]
+		s.stopNode(survivor, false)
+		survivingIndex := s.getCommittedIndex()
+		for _, step := range []func() error{
+			func() error { return returning.stepAddMember(spare.config.Name, spare.config.Address) },
+			func() error { return returning.stepRemoveMember(survivor.config.Name) },
+		} {
+			s.requireProgress("change of members", func() bool {
+				defer s.processOutput(returning)
+				return step() == nil
+			})
+		}
+		s.runFor(time.Second)
+		for _, node := range []*simulatedNode{returning, spare, peer} {
+			s.stopNode(node, false)
+		}
+		s.damageDisk(peer, 0)
+		discardedHistory := slices.Clone(s.history)
+		s.history = s.history[:survivingIndex+1]
+		s.startNode(peer)
+		s.startNode(survivor)
+		s.runFor(time.Second)
+		s.forceRecovery(peer, survivor)
+		s.stopNode(peer, false)
+		s.stopNode(survivor, false)
+		if isEmptied {
+			s.damageDisk(peer, 0)
+		}
+
+		// An emptied peer has only the discarded membership until survivor starts.
+		currentHistory := s.history
+		s.history = discardedHistory
+		s.startNode(returning)
+		s.history = currentHistory
+		s.startNode(peer)
+		s.runFor(time.Second)
+		s.startNode(survivor)
+		err := catchViolation(func() { s.runFor(5 * time.Second) })
+		for _, node := range []*simulatedNode{survivor, peer} {
+			require.NotEqual(t, RoleRemoved, node.getRole(), "the caller deletes the log of a removed replica")
+			require.NotContains(t, fmt.Sprint(node.getStatus().Members), spare.config.Name)
+		}
+		require.ErrorContains(t, err, "empty the data directory")
+	}
+}
+
+func TestLogFromBeforeForcedRecoveryConfirmsSurvivingMembership(t *testing.T) {
+	first, second := &logpb.Membership{Index: 1}, &logpb.Membership{Index: 5}
+	lists := listSurvivingMemberships([]membershipSource{
+		{2, []*logpb.Membership{second, {Index: 6}}},
+		{2, []*logpb.Membership{{Index: 7}}},
+		{forcedTermIncrement, []*logpb.Membership{first, second}},
+	}, forcedTermIncrement)
+	require.Equal(t, [][]*logpb.Membership{{first, second}, {second}}, lists)
 }

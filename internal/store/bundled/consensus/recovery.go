@@ -71,6 +71,8 @@ type recovery struct {
 	groupID uint64
 	// memberships has the newest committed membership known, followed by any later ones.
 	memberships []*logpb.Membership
+	// newestLogTerm is the highest last term of the logs whose memberships have been merged.
+	newestLogTerm uint64
 	// local is this replica in memberships[0], or nil.
 	local *logpb.Member
 	// contact is the address of a member that has addressed this replica.
@@ -236,11 +238,17 @@ func (r *replica) mergeMemberships() bool {
 			state.groupID = reply.GroupId
 		}
 	}
-	lists := [][]*logpb.Membership{state.memberships[:1], r.log.getMembershipsFrom(r.commit)}
-	for _, address := range r.getGroupReplies() {
-		lists = append(lists, state.replies[address].Memberships)
+	sources := []membershipSource{
+		{state.newestLogTerm, state.memberships[:1]}, {r.log.getLastPosition().term, r.log.getMembershipsFrom(r.commit)},
 	}
-	merged := []*logpb.Membership{state.memberships[0]}
+	for _, address := range r.getGroupReplies() {
+		sources = append(sources, membershipSource{state.replies[address].LastTerm, state.replies[address].Memberships})
+	}
+	for _, source := range sources {
+		state.newestLogTerm = max(state.newestLogTerm, source.lastTerm)
+	}
+	lists := listSurvivingMemberships(sources, state.newestLogTerm)
+	merged := []*logpb.Membership{lists[0][0]}
 	for _, list := range lists {
 		if list[0].Index > merged[0].Index {
 			merged[0] = list[0]
