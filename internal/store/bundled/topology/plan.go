@@ -91,6 +91,7 @@ func PlanChange(
 		// A replacement takes over the role.
 		added[0].IsLogOnly = FindProcess(topology, request.RemoveNames[0]).GetIsLogOnly()
 	}
+	earlierPartitions := GetPartitionPlacements(topology)
 	if err := applyLayout(topology, added, request); err != nil {
 		return err
 	}
@@ -112,7 +113,9 @@ func PlanChange(
 		rebalanceCounts(topology, isAvailable)
 	}
 	for _, placement := range GetPlacements(topology) {
-		if len(placement.Members) < int(topology.ReplicaCount) {
+		// A partition that replaced a lost one may lack several members, which it gets from successive changes.
+		mayLackMembers := request.ReplicaCount == 0 && slices.Contains(earlierPartitions, placement)
+		if len(placement.Members) < int(topology.ReplicaCount) && !mayLackMembers {
 			return txn.ErrInvalidArgument.Withf("too few reachable store processes with disk space for %d replicas",
 				topology.ReplicaCount)
 		}

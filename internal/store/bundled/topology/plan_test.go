@@ -132,3 +132,24 @@ func TestPendingCopyIsAwaitedAcrossASplitAndAMerge(t *testing.T) {
 	merged := computeProgress([]string{"", "m"}).Intersect(split)
 	require.Equal(t, []string{`shard "": copying to "s0"`}, merged.Pending)
 }
+
+func TestLostStoresAreReplacedInTurnWhilePartitionLacksMembers(t *testing.T) {
+	layout, err := topology.PlanCluster("id", topologytest.NewProcesses(0, 5), &clusterpb.InitRequest{ReplicaCount: 5})
+	require.NoError(t, err)
+	lostNames := []string{"s3", "s4"}
+	isLive := func(name string) bool { return !slices.Contains(lostNames, name) }
+	// A forced recovery adds a partition that gets only the running stores.
+	placement := &clusterpb.Placement{Members: []string{"s0", "s1", "s2"}}
+	layout.Partitions = append(layout.Partitions, &clusterpb.Partition{Placement: placement, IsCreated: true})
+	for _, request := range []*clusterpb.ChangeRequest{{PartitionCount: 3}, {ReplicaCount: 5}} {
+		require.ErrorContains(t, topology.PlanChange(layout.CloneVT(), nil, request, isLive), "too few reachable")
+	}
+	for index, name := range lostNames {
+		require.NoError(t, topology.PlanChange(layout, topologytest.NewProcesses(5+index, 1),
+			&clusterpb.ChangeRequest{RemoveNames: []string{name}}, isLive))
+		require.Len(t, placement.Members, 4+index)
+	}
+	for _, placement := range topology.GetPlacements(layout) {
+		require.ElementsMatch(t, []string{"s0", "s1", "s2", "s5", "s6"}, placement.Members)
+	}
+}
