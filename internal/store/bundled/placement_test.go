@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/store/bundled/admin"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
@@ -194,6 +195,27 @@ func TestRemovalIsRefusedWhileTheFullSpareIsSilent(t *testing.T) {
 	})
 	_, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{RemoveNames: []string{"store-2"}})
 	require.ErrorContains(t, err, `copy of store "store-2" has a full disk`)
+}
+
+// No running store has a report of the full spare.
+func TestKnownIssueRemovalIsAcceptedBesideUnreportedFullStore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterShape{processCount: 4, partitionCount: 1, configure: useFillableDisk})
+	full := c.processes[3]
+	c.fillDisks(full)
+	c.stop(full)
+	for _, process := range c.processes[:3] {
+		c.stop(process)
+		c.start(process)
+		c.waitForEach(func(running *testProcess) error { return running.CheckReady() })
+	}
+	var symptom error
+	if _, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{RemoveNames: []string{"store-2"}}); err != nil {
+		require.ErrorContains(t, err, `copy of store "store-2" has a full disk`)
+	} else {
+		symptom = errors.New("the removal of store-2 is accepted, although the only spare has a full disk")
+	}
+	knownissue.ExpectFailure(t, "removal-beside-unreported-full-store", symptom)
 }
 
 func TestRemovalOfTheOnlyReplicaIsRefused(t *testing.T) {
