@@ -14,6 +14,8 @@ The survivor's last entries, which it does not know to be committed, [are kept](
 
 **What remains.** If the commit log needs no forced recovery while a queue partition and every copy of a shard lose entries, no new history starts: the command fails, and that shard stays unreadable. `TestKnownIssueIntactCommitLogKeepsBatchesWithoutEntries` shows it.
 
+**Failed attempt.** The leader of an intact commit log marked it unverified once every running replica of a partition was abandoned and a batch lacked its entries, so that the same code would start a new history. `cluster recover` still exited with 7 in four of four runs. The stores reopened their storage in a loop, and never all reported a checkpoint at once. A store reports one only until it gets a fresh head, and the mark was only in the leader's memory, whereas every replica recognizes the term of a forced recovery. A fix probably has to force such a term on a healthy commit log, which stops the intact shards too.
+
 **Tests.** `TestForcedRecoveryDiscardsBatchesWithoutEntries`, whose case ended with exit code 7 before. `TestNewHistoryHidesDiscardedBatches` and `TestBatchesAreDiscardedOnlyIfNoRunningReplicaCanGetTheirEntries`.
 
 **Cost.** None outside a forced recovery.
