@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -336,7 +337,8 @@ func TestForcedRecoveryBehindRunningNodeStartsNewHistory(t *testing.T) {
 	require.NoError(t, recoverFromOldDisk(t, restoreVolumeSnapshot, false))
 }
 
-// Nothing that the stores can reach differs from a recovery that loses nothing.
+// Nothing that the stores can reach differs from a recovery that loses nothing. An old log beside the current file
+// "origin" is also what a last-minute copy that is restored in place leaves, or the loss of the end of a log.
 func TestKnownIssueForcedRecoveryFromVolumeSnapshotReusesVersions(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, "suspect-1", recoverFromOldDisk(t, restoreVolumeSnapshot, true))
@@ -345,6 +347,34 @@ func TestKnownIssueForcedRecoveryFromVolumeSnapshotReusesVersions(t *testing.T) 
 func TestKnownIssueForcedRecoveryFromCopyOfEarlierReleaseReusesVersions(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, "copy-without-origin", recoverFromOldDisk(t, restoreWithoutOrigin, true))
+}
+
+// The third release does not tell its peers that its directory is a copy.
+func TestKnownIssueForcedRecoveryWithCopyThatRunsEarlierReleaseReusesVersions(t *testing.T) {
+	t.Parallel()
+	c := startRelease(t, version5Release, harness.Options{})
+	rolledBack, behind := c.Stores[0], c.Stores[2]
+	c.swapBinary(c.newBinary, c.Stores...)
+	oldDisk := copyDisk(t, c.Cluster, rolledBack)
+	behind.Kill()
+	lost := commitKeys(t, c.Cluster, "lost/")
+	killAll(c.Stores)
+	heal := c.Network.AddRule(proxy.Rule{Matches: func(link proxy.Link) bool {
+		return slices.ContainsFunc(c.Clients, func(client *workload.Client) bool { return client.Name == link.From })
+	}})
+	rolledBack.Command[0] = c.oldBinary
+	startFromDisk(t, rolledBack, oldDisk)
+	require.NoError(t, behind.Start())
+	stores := c.GetAdvertisedAddress(rolledBack) + "," + c.GetAdvertisedAddress(behind)
+	waitForStatusMatch(t, c.Cluster, behind, `cluster recover --stores \S+,\S+`)
+	output, err := c.runCommand(c.newBinary, "cluster", "recover", "--stores", stores, "--copied-directories", "old")
+	require.NoError(t, err, output)
+	heal()
+	var symptom error
+	if version := read(t, c.Clients[0], "key").Version; version < lost.Version {
+		symptom = fmt.Errorf("the cluster continues at version %d, but had acknowledged version %d", version, lost.Version)
+	}
+	knownissue.ExpectFailure(t, "copy-that-runs-earlier-release", symptom)
 }
 
 // The third release completes the copy of a log without deleting its file "incomplete".
@@ -496,6 +526,37 @@ func TestKnownIssueIntactCommitLogKeepsBatchesWithoutEntries(t *testing.T) {
 		require.ErrorContains(t, err, "partition 1 has not recovered: it may have lost entries")
 	}
 	knownissue.ExpectFailure(t, "batches-without-entries", err)
+}
+
+func TestRefusedRecoverySucceedsIfQueueReplicaReturnsMeanwhile(t *testing.T) {
+	t.Parallel()
+	cluster, reconnect := startWithIsolatedQueueReplica(t)
+	emptied, missing, survivor := cluster.Stores[3], cluster.Stores[4], cluster.Stores[5]
+	last := commitKeys(t, cluster, "late/")
+	killAll(cluster.Stores[3:])
+	require.NoError(t, errors.Join(os.RemoveAll(emptied.DataDirectory), emptied.Start(), survivor.Start()))
+	reconnect()
+	command := waitForStatusMatch(t, cluster, survivor, `cluster recover --stores \S+,\S+`)
+	ctx, result := newTimeoutContext(t, 2*harness.RecoveryTimeout), make(chan error, 1)
+	go func() {
+		_, err := cluster.RunCommand(ctx, strings.Fields(command)...)
+		result <- err
+	}()
+	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+		if !getQueueReplica(t, cluster, survivor).GetIsAbandoned() {
+			return errors.New("the recovery of partition 1 has not been refused")
+		}
+		return nil
+	}))
+	// A partition that gets new entries is not replaced, which would end the command too.
+	stop := workload.Start(cluster.Clients, workload.Options{Seed: 1, WorkersPerClient: 4, MeanPause: 10 * time.Millisecond})
+	err := errors.Join(missing.Start(), <-result)
+	stop()
+
+	require.NoError(t, err)
+	require.NoError(t, cluster.WaitForRecovery(t.Context()))
+	requireKeyCount(t, cluster, "late/", recoveryKeyCount)
+	require.Greater(t, commitKeys(t, cluster, "after/").Version, last.Version)
 }
 
 func TestForcedRecoveryAbandonsQueueReplicaThatKeptRunning(t *testing.T) {

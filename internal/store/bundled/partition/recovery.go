@@ -118,6 +118,10 @@ func (r *Replica) forceRecovery(ctx context.Context) error {
 	go r.recoverWithAbandonedPeer(ctx)
 	err := r.Log.ForceRecovery(ctx)
 	for {
+		// The refusal no longer holds if the replica has recovered from a peer that has returned.
+		if errors.Is(err, consensus.ErrLossRefused) && r.Log.GetStatus().Role != consensus.RoleRecovering {
+			err = r.Log.ForceRecovery(ctx)
+		}
 		cluster := r.config.Cluster
 		if topology.IsRemoved(topology.FindPartition(cluster.GetView().Topology, r.partition)) {
 			return nil
