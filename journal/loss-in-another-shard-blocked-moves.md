@@ -8,6 +8,8 @@
 
 **Fix.** It always compares them within the shard. The command then took 1.9 s, and the moved rows were intact after a restart of the other stores.
 
-**Test.** `TestLeavingCopyStaysOnlyForALossInItsShard` fails without the fix.
+**Second fix.** An independent model-run test of the fix found that the move still waited if the leaving store was down. A member that has lost nothing of the shard now needs no comparison with it.
+
+**Test.** `TestLeavingCopyStaysOnlyForALossInItsShard` fails without either fix.
 
 **Cost.** None. A move still waits for a member that has lost outcomes which the leaving store has, until they are imported or expire, because that loss names no shard.

@@ -94,12 +94,13 @@ func exceedsRanges(ranges, others []*clusterpb.KeyRange, bounds txn.Range) bool 
 	})
 }
 
-// canReplaceLeavingCopies reports whether the process with name has a copy of shard that has no disk damage, or that has
+// canReplaceLeavingCopies reports whether the process with name has a copy of shard that has lost nothing, or that has
 // lost only what every leaving copy has lost too.
 func canReplaceLeavingCopies(shard *clusterpb.Shard, name string, reports map[string]*clusterpb.Report) bool {
 	hasCopy := func(holder string) bool { return FindExtent(reports[holder].GetExtents(), shard.Extent) != nil }
 	loss, leaving := reports[name].GetLoss(), shard.Placement.Leaving
-	return hasCopy(name) && (loss == nil || !slices.ContainsFunc(leaving, func(other string) bool {
+	isIntact := loss == nil || !exceedsLoss(loss, nil, shard.Extent)
+	return hasCopy(name) && (isIntact || !slices.ContainsFunc(leaving, func(other string) bool {
 		return !hasCopy(other) || exceedsLoss(loss, reports[other].Loss, shard.Extent)
 	}))
 }

@@ -108,6 +108,11 @@ func TestLeavingCopyStaysOnlyForALossInItsShard(t *testing.T) {
 			reports["s0"].Loss, reports["s1"].Loss, reports["s2"].Loss = test.loss, test.loss, test.loss
 			planProgress(layout, reports)
 			require.Equal(t, test.expected, layout.Shards[0].Placement.Leaving)
+
+			layout = newShardTopology([]string{"s0", "s1", "s2"}, "s3")
+			delete(reports, "s3")
+			planProgress(layout, reports)
+			require.Equal(t, test.expected, layout.Shards[0].Placement.Leaving, "s3 is down")
 		})
 	}
 }
