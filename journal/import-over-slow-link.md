@@ -16,4 +16,8 @@ Found by an independent model-run test of the operator's tools, as conflicts wit
 
 **Test.** `TestImportProgressesOverSlowLink` fails without the fix.
 
-**Cost.** The default concurrency is reached after four round trips, and a cluster whose commits take over 1.5 s gets one transaction at a time.
+**Cost.** The default concurrency is reached after four round trips, and a cluster whose commits take over 1.5 s gets one transaction at a time. An independent model-run test of the fix measured that for 32 MiB over a long round trip: 33 s instead of the 8 s of 90a87b3 at 300 ms, and 119 s instead of 12 s at 600 ms.
+
+**Failed attempt.** Halving only above 1.5 times the fastest commit gave 21 s and 84 s on a busy machine, so most of that cost stayed. It was not kept.
+
+**Still open.** A link that slows down during an import fails it, as in 90a87b3, because only a finished transaction lowers the number in flight: `TestKnownIssueImportFailsIfItsLinkSlowsDown`.

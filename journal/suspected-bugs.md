@@ -2,4 +2,3 @@
 
 Models noted these while reading the code or in runs under load.
 
-- If a missing queue replica returns during `cluster recover`, the command can exit with 7 although the cluster is healthy.

@@ -2,6 +2,7 @@ package bulk_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -12,16 +13,16 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/bulk"
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/seqkvtest"
 )
 
-// startSlowUploadProxy returns an address that leads to target. All its connections together upload bytesPerSecond, and
-// pass the size of each write to onUpload.
-func startSlowUploadProxy(t *testing.T, target string, bytesPerSecond rate.Limit, onUpload func(int)) string {
+// startSlowUploadProxy returns an address that leads to target. All its connections together upload at the rate of
+// limiter, and pass the size of each write to onUpload.
+func startSlowUploadProxy(t *testing.T, target string, limiter *rate.Limiter, onUpload func(int)) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
-	limiter := rate.NewLimiter(bytesPerSecond, 16<<10)
 	forwardRequests := func(conn, node net.Conn) {
 		defer node.Close()
 		buffer := make([]byte, limiter.Burst())
@@ -50,22 +51,46 @@ func startSlowUploadProxy(t *testing.T, target string, bytesPerSecond rate.Limit
 	return listener.Addr().String()
 }
 
-// The test ends the import once the link has carried the size of eight transactions.
-func TestImportProgressesOverSlowLink(t *testing.T) {
-	t.Parallel()
-	const bytesPerSecond, maxUploadedBytes, defaultConcurrency = 400_000, 4 << 20, 16
-	lines, _ := newLines(10_000)
+// maxSlowBytes is the size of eight transactions.
+const maxSlowBytes = 4 << 20
+
+// importOverSlowLink ends an import once its link has carried fastBytes without a limit and then maxSlowBytes at
+// 400 kB/s. It returns the number of imported bytes.
+func importOverSlowLink(t *testing.T, fastBytes int64) int64 {
+	const bytesPerSecond, defaultConcurrency = 400_000, 16
+	var input strings.Builder
+	for index := range 10_000 + fastBytes/1000 {
+		fmt.Fprintf(&input, "{\"key\":\"k%05d\",\"value\":\"%01000d\"}\n", index, index)
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var uploadedBytes atomic.Int64
-	cluster := *seqkvtest.StartCluster(t)
-	cluster.Endpoint = startSlowUploadProxy(t, cluster.Endpoint, bytesPerSecond, func(byteCount int) {
-		if uploadedBytes.Add(int64(byteCount)) > maxUploadedBytes {
+	cluster, limiter := *seqkvtest.StartCluster(t), rate.NewLimiter(rate.Inf, 16<<10)
+	cluster.Endpoint = startSlowUploadProxy(t, cluster.Endpoint, limiter, func(byteCount int) {
+		if total := uploadedBytes.Add(int64(byteCount)); total > fastBytes+maxSlowBytes {
 			cancel()
+		} else if total > fastBytes {
+			limiter.SetLimit(bytesPerSecond)
 		}
 	})
-	summary, err := bulk.Import(ctx, cluster.Dial(t), strings.NewReader(strings.Join(lines, "")),
+	summary, err := bulk.Import(ctx, cluster.Dial(t), strings.NewReader(input.String()),
 		bulk.ImportOptions{Concurrency: defaultConcurrency, OnProgress: func(bulk.Summary) {}})
 	require.ErrorIs(t, err, context.Canceled)
-	require.GreaterOrEqual(t, summary.ByteCount, int64(maxUploadedBytes/4))
+	return summary.ByteCount
+}
+
+func TestImportProgressesOverSlowLink(t *testing.T) {
+	t.Parallel()
+	require.GreaterOrEqual(t, importOverSlowLink(t, 0), int64(maxSlowBytes/4))
+}
+
+// The transactions in flight keep timing out, so none finishes and lowers their number.
+func TestKnownIssueImportFailsIfItsLinkSlowsDown(t *testing.T) {
+	t.Parallel()
+	const fastBytes = 24 << 20
+	var symptom error
+	if importedBytes := importOverSlowLink(t, fastBytes); importedBytes < fastBytes+maxSlowBytes/4 {
+		symptom = fmt.Errorf("%d bytes are imported after an upload of %d", importedBytes, fastBytes+maxSlowBytes)
+	}
+	knownissue.ExpectFailure(t, "import-over-slow-link", symptom)
 }
