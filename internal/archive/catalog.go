@@ -162,7 +162,11 @@ func (r *repository) loadCatalog(ctx context.Context) (*catalog, error) {
 
 // listSegments returns the segments that end at minSequence or later, ordered by their end.
 func (r *repository) listSegments(ctx context.Context, minSequence uint64) (segments []segment, err error) {
-	names, err := r.objects.List(ctx, logDirectory, fmt.Sprintf(segmentPrefixFormat, minSequence))
+	var startAfter string
+	if minSequence > 0 {
+		startAfter = fmt.Sprintf(segmentPrefixFormat, minSequence)
+	}
+	names, err := r.objects.List(ctx, logDirectory, startAfter)
 	slices.Sort(names)
 	for _, name := range names {
 		if s, isValid := parseSegmentName(name); isValid {

@@ -112,7 +112,7 @@ func (e *Eraser) EraseRows(
 	for pass := 1; ; pass++ {
 		var names []string
 		for _, directory := range rowDirectories {
-			listed, err := e.repository.objects.List(ctx, directory, "")
+			listed, err := objectstore.ListExhaustively(ctx, e.repository.objects, directory)
 			if err != nil {
 				return rewrittenCount, err
 			}

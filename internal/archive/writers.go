@@ -232,7 +232,7 @@ func (e *Eraser) loadWriterRecord(ctx context.Context, name string) (record writ
 // findPendingWriters describes each process that can add rows from before version, and deletes old records.
 func (e *Eraser) findPendingWriters(ctx context.Context, version uint64) (pending, err error) {
 	objects, now := e.repository.objects, e.Now()
-	names, err := objects.List(ctx, writerDirectory, "")
+	names, err := objectstore.ListExhaustively(ctx, objects, writerDirectory)
 	if err != nil {
 		return nil, err
 	}

@@ -49,6 +49,8 @@ type bucket struct {
 	lacksConditions atomic.Bool
 	// conditionProbeResult is nil until enforcesConditions has got all of its answers.
 	conditionProbeResult atomic.Pointer[bool]
+	// isSeaweedFS is set once a response has named that server.
+	isSeaweedFS *atomic.Bool
 }
 
 func openBucket(location string, options BucketOptions) (Store, error) {
@@ -71,15 +73,18 @@ func openBucket(location string, options BucketOptions) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	isSeaweedFS := new(atomic.Bool)
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds: keys, Secure: endpoint.Scheme == "https", Region: options.Region,
-		Transport: checkingTransport{transport}, MaxRetries: clientAttempts,
+		Transport: checkingTransport{transport, isSeaweedFS}, MaxRetries: clientAttempts,
 	})
 	prefix = strings.Trim(prefix, "/")
 	if prefix != "" {
 		prefix += "/"
 	}
-	return &bucket{client: client, transport: transport, timing: defaultRetryTiming, name: name, prefix: prefix}, err
+	return &bucket{
+		client: client, transport: transport, timing: defaultRetryTiming, name: name, prefix: prefix, isSeaweedFS: isSeaweedFS,
+	}, err
 }
 
 func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
@@ -167,9 +172,17 @@ func convertNoSuchKey(name string, err error) error {
 	return err
 }
 
-// List continues a failed listing after its last name. Attempts that get further do not count as failed,
+func (b *bucket) List(ctx context.Context, directory, startAfter string) ([]string, error) {
+	names, err := b.listObjects(ctx, directory, startAfter)
+	if err != nil || !b.isSeaweedFS.Load() {
+		return names, err
+	}
+	return b.completeListing(ctx, directory, startAfter, names)
+}
+
+// listObjects continues a failed listing after its last name. Attempts that get further do not count as failed,
 // because a listing can have thousands of pages.
-func (b *bucket) List(ctx context.Context, directory, startAfter string) (names []string, err error) {
+func (b *bucket) listObjects(ctx context.Context, directory, startAfter string) (names []string, err error) {
 	options := minio.ListObjectsOptions{Prefix: b.prefix + directory + "/", Recursive: true}
 	if startAfter != "" {
 		options.StartAfter = b.prefix + startAfter

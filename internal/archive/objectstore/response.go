@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 )
 
 // sniffBytes is the most that http.DetectContentType reads.
@@ -15,12 +16,18 @@ const sniffBytes = 512
 
 // checkingTransport turns a proxy's own page into a failed request. The S3 client would take one with status 200 for a
 // completed write, an empty listing or a damaged object, and one with status 404 for an absent object.
-type checkingTransport struct{ http.RoundTripper }
+type checkingTransport struct {
+	http.RoundTripper
+	isSeaweedFS *atomic.Bool
+}
 
 func (t checkingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := sendTracked(t.RoundTripper, request)
 	if err != nil || (response.StatusCode != http.StatusOK && response.StatusCode != http.StatusNotFound) {
 		return response, err
+	}
+	if strings.HasPrefix(response.Header.Get("Server"), "SeaweedFS") {
+		t.isSeaweedFS.Store(true)
 	}
 	// The header is no evidence, because some S3 servers declare empty and XML bodies as text/html.
 	body := bufio.NewReaderSize(response.Body, sniffBytes)
