@@ -78,7 +78,7 @@ func TestKnownIssueDeleteMarkersHideObjectsBehindProxy(t *testing.T) {
 	require.NoError(t, err)
 	archiveSecrets(t, objects)
 	addDeleteMarkers(t, objects, "log/-%04d", seaweedPageEntries)
-	_, symptom := PlanRestore(t.Context(), objects, RestorePoint{}, io.Discard)
+	_, symptom := PlanRestore(t.Context(), objects, RestorePoint{Version: new(uint64(3))}, io.Discard)
 	if symptom != nil {
 		require.ErrorIs(t, symptom, ErrDamaged)
 	}
