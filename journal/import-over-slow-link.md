@@ -12,12 +12,16 @@ Found by an independent model-run test of the operator's tools, as conflicts wit
 
 **Cause.** The 16 transactions share the link, so each needs more than the 5 s of a call and is sent again. Since the [fix for delayed chunks](import-delayed-chunk.md) each also has a read version, which by then can have left the conflict window.
 
-**Fix.** The import starts with one transaction in flight. Each commit below 1.5 s adds one, up to `--concurrency`, and each slower one halves them. The two imports with 16 now take 15 s and 45 s, without conflicts.
+**First fix.** The import starts with one transaction in flight. Each commit below 1.5 s adds one, up to `--concurrency`, and each slower one halves them. The two imports with 16 now take 15 s and 45 s, without conflicts.
 
-**Test.** `TestImportProgressesOverSlowLink` fails without the fix.
+**Regression.** An independent model-run test of that fix imported 32 MiB over a long round trip, where every commit is slow: 33 s instead of the 8 s of 90a87b3 at 300 ms, and 119 s instead of 12 s at 600 ms.
 
-**Cost.** The default concurrency is reached after four round trips, and a cluster whose commits take over 1.5 s gets one transaction at a time. An independent model-run test of the fix measured that for 32 MiB over a long round trip: 33 s instead of the 8 s of 90a87b3 at 300 ms, and 119 s instead of 12 s at 600 ms.
+**Failed attempt.** Halving only above 1.5 times the fastest commit gave 21 s and 84 s on a busy machine.
 
-**Failed attempt.** Halving only above 1.5 times the fastest commit gave 21 s and 84 s on a busy machine, so most of that cost stayed. It was not kept.
+**Second fix.** Each commit sets the limit to the number that would take 3 s if the duration were proportional to it, and raises it by at most one. The two imports then took 14 s and 39 s. Links of 0.2, 0.27, 0.4 and 1.2 MB/s were used fully. Each figure is one run.
+
+**Tests.** `TestImportProgressesOverSlowLink` fails without a fix, and `TestImportRaisesConcurrencyOverLongRoundTrip` with the first.
+
+**Cost.** The rest of that slowdown. The default concurrency is reached after four round trips, and a cluster whose commits take over 2 s gets one transaction at a time.
 
 **Still open.** A link that slows down during an import fails it, as in 90a87b3, because only a finished transaction lowers the number in flight: `TestKnownIssueImportFailsIfItsLinkSlowsDown`.

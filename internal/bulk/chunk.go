@@ -47,6 +47,8 @@ type chunk struct {
 	byteCount          int64
 	getSortedKeyHashes func() []uint64
 
+	// inFlightCount is the number of chunks in flight, with this one, when it started.
+	inFlightCount int
 	// finished is closed when commitErr, commitDuration, and the number and size of the puts that were left out, are set.
 	finished                      chan struct{}
 	commitErr                     error

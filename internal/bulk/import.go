@@ -18,9 +18,9 @@ const (
 	maxChunkConflicts = 4
 	// Any other chunk then keeps each key for attemptsPerReadKey attempts, so that the sequencer reserves it for the retry.
 	attemptsPerReadKey = 6
-	// slowCommitDuration is the duration of a chunk's commit that halves the transactions in flight. Their number can
-	// double before that, and each must still arrive within the 5 s of a call and of its read version.
-	slowCommitDuration = 1500 * time.Millisecond
+	// targetCommitDuration limits the transactions in flight, because each must arrive within the 5 s of a call and of
+	// its read version. Rounding their number can exceed it by a third.
+	targetCommitDuration = 3 * time.Second
 )
 
 // ImportOptions configures Import.
@@ -77,10 +77,8 @@ func Import(ctx context.Context, db Database, input io.Reader, options ImportOpt
 			if c.commitErr != nil {
 				return summary, fmt.Errorf("lines %d to %d: %w", c.firstLine, c.firstLine+c.lineCount-1, c.commitErr)
 			}
-			if c.commitDuration >= slowCommitDuration {
-				maxInFlight = max(maxInFlight/2, 1)
-			} else if len(c.puts) > 0 {
-				maxInFlight = min(maxInFlight+1, options.Concurrency)
+			if len(c.puts) > 0 {
+				maxInFlight = min(c.estimateMaxInFlight(), maxInFlight+1, options.Concurrency)
 			}
 			summary.LineCount += c.lineCount
 			summary.KeyCount += int64(len(c.puts)) - c.expiredKeyCount
@@ -122,6 +120,7 @@ func readChunks(ctx context.Context, reader *chunkReader, skippedLineCount int64
 
 // commit waits for the elements of earlier that have one of its keys.
 func (c *chunk) commit(ctx context.Context, db Database, earlier []*chunk) {
+	c.inFlightCount = len(earlier) + 1
 	defer close(c.finished)
 	if db == nil || len(c.puts) == 0 {
 		return
@@ -138,6 +137,12 @@ func (c *chunk) commit(ctx context.Context, db Database, earlier []*chunk) {
 	startTime := time.Now()
 	c.commitErr = c.commitPuts(ctx, db)
 	c.commitDuration = time.Since(startTime)
+}
+
+// estimateMaxInFlight returns how many chunks meet targetCommitDuration if their number has caused all of c's duration.
+func (c *chunk) estimateMaxInFlight() int {
+	duration := max(c.commitDuration, time.Millisecond)
+	return max(int((time.Duration(c.inFlightCount)*targetCommitDuration+duration/2)/duration), 1)
 }
 
 // commitPuts declares a read of one of the keys that it writes. A request that is delayed until a resumed import has

@@ -8,10 +8,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/bulk"
 	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/seqkvtest"
@@ -93,4 +96,28 @@ func TestKnownIssueImportFailsIfItsLinkSlowsDown(t *testing.T) {
 		symptom = fmt.Errorf("%d bytes are imported after an upload of %d", importedBytes, fastBytes+maxSlowBytes)
 	}
 	knownissue.ExpectFailure(t, "import-over-slow-link", symptom)
+}
+
+// distantDatabase delays each commit by the same time, however many are in flight.
+type distantDatabase struct {
+	bulk.Database
+	delay time.Duration
+}
+
+func (d distantDatabase) Commit(ctx context.Context, transaction *seqkv.Transaction) (*seqkv.Outcome, error) {
+	time.Sleep(d.delay)
+	return d.Database.Commit(ctx, transaction)
+}
+
+// The input has 20 transactions.
+func TestImportRaisesConcurrencyOverLongRoundTrip(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		db, startTime := distantDatabase{Database: newFakeDatabase(), delay: 1800 * time.Millisecond}, time.Now()
+		lines, _ := newLines(10_000)
+		_, err := bulk.Import(t.Context(), db, strings.NewReader(strings.Join(lines, "")),
+			bulk.ImportOptions{Concurrency: 16, OnProgress: func(bulk.Summary) {}})
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), 10*db.delay)
+	})
 }
