@@ -125,18 +125,21 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 
 - [Approved stops ended all commits (outage-9)](approved-stops-ended-commits.md)
 - [A base that spanned a forced recovery was published](archive-base-across-recovery.md)
+- [An archiver exits after a forced recovery that has lost no commit](archive-discarded-batch-without-commit.md)
 - [An archiver hung after a forced recovery](archive-divergence-hang.md)
 - [Two archivers on a slow bucket contended for the head](archive-head-contention.md)
 - [An abandoned write moved the head back](archive-head-moved-back.md)
 - [Restarts of an archiver prolonged a dead hold](archive-hold-across-restarts.md)
 - [An archive on a hung mount blocked its commands](archive-hung-directory.md)
 - [An erasure waited for a renamed archive](archive-id-and-path.md)
+- [SeaweedFS hid objects behind delete markers](archive-incomplete-listing.md)
 - [The archive fell behind on a slow bucket](archive-lag-on-slow-bucket.md)
 - [A loss before the newest base went unnoticed](archive-loss-before-newest-base.md)
 - [A second archiver replaced a complete manifest](archive-manifest-overwritten.md)
 - [A late archiver mixed two histories](archive-mixed-histories.md)
 - [A disaster during an outage of the archive loses more than 5 s](archive-outage-loss.md)
 - [Archive files got the owner of an unrelated directory](archive-owner-from-other-directory.md)
+- [A snapshot of an archive's volume counted as a rename](archive-snapshot-taken-for-rename.md)
 - [A brief 404 for a manifest counted as a gap](archive-transient-404.md)
 - [An unreadable `erased` stopped archiving](archive-unreadable-fence.md)
 - [The archiver exited when a removed store's address served another cluster (outage-26)](archiver-exit-at-reused-address.md)
@@ -153,6 +156,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Calls beyond 5 s without CPU, and the checker's 8 s](call-duration-limit.md)
 - [A canceled call sent all other calls to the next node](canceled-call-and-endpoint.md)
 - [C# never closed a dead connection while its calls were canceled](canceled-calls-keep-dead-connection.md)
+- [A canceled transaction reported a failure on an expired value](canceled-expiry-check.md)
 - [Changes of members that never completed (outage-12)](changes-that-never-completed.md)
 - [One failed read of a new table ended a store](checkpoint-read-error-ended-store.md)
 - [Clients did not reach a healthy endpoint](client-failover-to-healthy-node.md)
@@ -170,6 +174,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Damaged copies released the log (data-3)](damaged-copies-released-the-log.md)
 - [A dead store held the log during a move (outage-4, part of suspect-27)](dead-store-held-the-log-during-a-move.md)
 - [Keys outlast their deadlines after a reboot of all stores (no fix is possible)](deadlines-after-reboot-of-all-stores.md)
+- [A discarded membership made intact stores delete their logs](discarded-membership-deletes-logs.md)
 - [An empty snapshot ID read the current state](empty-snapshot-id.md)
 - [An empty store joined any cluster at its peers (suspect-5)](empty-store-joined-any-cluster.md)
 - [An empty store waited for an unreachable log replica](empty-store-waited-for-a-holder.md)
@@ -189,11 +194,14 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [A late PUT of a segment that the retention had deleted undid an erasure](erasure-put-after-retention.md)
 - [An erasure gave a stopped second archive a gap (data-18)](erasure-second-archiver.md)
 - [An erasure waited for writes and archivers that did not exist](erasure-waits-without-cause.md)
+- [An evicted HTTP call got a response without its body](evicted-call-empty-response.md)
+- [Example trades dropped a deadline and accepted a negative price](example-trades.md)
 - [An expired version was "unavailable" after a move (promise-2)](expired-version-after-move.md)
 - [The expiry clock skipped an outage of some stores](expiry-clock-after-restart.md)
 - [data-24: an unreachable copy made a snapshot expire](expiry-needs-every-holder.md)
 - [An expiry exceeded the size of a watch message](expiry-version-bytes.md)
 - [An import skipped keys that were live in the exported cluster](export-under-lagging-expiry-clock.md)
+- [Python and C# reported a failed add that depended on an expired key](failed-add-after-expired-read.md)
 - [A failed sync broke the chain of log segments](failed-log-sync.md)
 - [Frequent failovers delay the expiry of outcomes (open)](failovers-delay-outcome-expiry.md)
 - [Each failover between machines delayed all deadlines](failovers-delayed-deadlines.md)
@@ -217,6 +225,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Go watches had no progress marks on an idle cluster](go-idle-progress-marks.md)
 - [An append to a returned key overwrote the next field](go-result-aliasing.md)
 - [Go leaked long snapshots while a store was paused](go-snapshot-resends.md)
+- [Stock gRPC calls that reached their deadline during layout changes](grpc-deadline-during-layout-changes.md)
 - [The tests of repairs tolerated a rebuild (test-6)](hidden-rebuilds-in-tests.md)
 - [A restore's hold made b5e2587 refuse its archive](hold-beside-the-marker.md)
 - [A restarted store never caught up while the leader's log reads hung](hung-log-reads-of-the-leader.md)
@@ -226,6 +235,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Import accepted too late a deadline, and export printed no command for the rest](import-deadline-limit-and-export-advice.md)
 - [A delayed chunk overwrote a resumed import](import-delayed-chunk.md)
 - [Imports waited for a store whose table reads hung](import-from-hung-source.md)
+- [An import collapsed on a slow link](import-over-slow-link.md)
 - [Status printed a `cluster recover` that could not succeed (promise-4)](impossible-recover-command.md)
 - [Errors of the API with an imprecise reason](imprecise-api-errors.md)
 - [A damaged or partly copied log counted as intact](incomplete-log-counted-as-intact.md)
@@ -243,14 +253,17 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Unlimited retries were off, and a handler's TimeoutError was swallowed](library-timeout-values.md)
 - [Links under stale DNS led to the wrong store for good (outage-3)](link-to-the-wrong-store.md)
 - [Long reservations deferred too many writes](long-reservation-limit.md)
+- [A loss in one shard blocked the moves of other shards](loss-in-another-shard-blocked-moves.md)
 - [A lossy recovery during an upgrade used versions again](lossy-recovery-during-upgrade.md)
 - [A block that all copies have lost affects other work (partly fixed)](lost-block-affects-other-work.md)
 - [A lost request to resend waits for the timer (suspect-31)](lost-resend-request.md)
 - [A running majority waits for a missing store (suspect-20, suspect-27)](majority-waits-for-missing-store.md)
 - [A damaged manifest on every copy left nothing served (suspect-4)](manifest-mirror.md)
 - [A merge ended a long snapshot (suspect-28)](merge-ended-long-snapshot.md)
+- [A failover between releases can add to the lag of the expiry clock (open)](mixed-failover-adds-expiry-lag.md)
 - [On Mono, a watch over TLS did not start while the thread pool was busy](mono-watch-start-over-tls.md)
 - [A moved directory made a lossless recovery start a new history](moved-directory-started-new-history.md)
+- [A node with mostly retired store addresses waited in silence](node-with-retired-addresses.md)
 - [Obsolete deadlines filled the disks (outage-5)](obsolete-deadlines-filled-disks.md)
 - [Obsolete deadlines of one key kept expiry behind](obsolete-deadlines.md)
 - [A store deleted its data for an old topology (data-12)](old-topology-deleted-data.md)
@@ -259,6 +272,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [An overload of large transactions was not refused](overload-of-large-transactions.md)
 - [An overload of conditions on large values kept moving the lease](overload-of-large-value-conditions.md)
 - [EXEC after a WATCH of an oversized key](oversized-watch.md)
+- [A function failed on a sum that included an expired value](own-add-on-expired-value.md)
 - [Packaging and platforms](packaging.md)
 - [A store that died during the creation of a partition left the others unready (outage-22)](partition-creation-loses-member.md)
 - [One command failed its whole pipeline](pipeline-errors.md)
@@ -277,7 +291,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [PostgreSQL: losses that no gateway has witnessed (suspect-3)](postgres-loss-without-witness.md)
 - [PostgreSQL: a lost expiry went unnoticed after a gateway restart](postgres-lost-expiry-after-restart.md)
 - [A node joined the old cluster at reused gateway addresses](postgres-reused-gateway-address.md)
-- [PostgreSQL: each silent host delays a failover by 2 s](postgres-silent-hosts.md)
+- [PostgreSQL: each silent host delayed a failover by 2 s](postgres-silent-hosts.md)
 - [PostgreSQL: a gateway with a slow link kept the flush (outage-18)](postgres-slow-flush-owner.md)
 - [PostgreSQL: a gateway on a slow link never caught up](postgres-slow-link.md)
 - [PostgreSQL: a standby on the old timeline confirmed commits (data-8)](postgres-standby-on-old-timeline.md)
@@ -292,21 +306,26 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Many range deletes filled the disk](range-deletes-filled-the-disk.md)
 - [Range deletes on a full disk exceeded --memory](range-deletes-on-a-full-disk-exceeded-memory.md)
 - [A pause of the controller started the rebuild of a running store](rebuild-after-controller-pause.md)
+- [`cluster recover` failed although the missing replica had returned](recovery-refused-after-return.md)
 - [A removal was accepted while the full spare was silent](removal-beside-silent-full-store.md)
 - [Small damage made every store discard all its rows (data-4)](repair-discarded-all-rows.md)
 - [A repeated Redis command applies twice](repeated-redis-command.md)
+- [`cluster replace` was refused after a forced recovery of five replicas](replace-refused-after-recovery.md)
+- [`cluster replace` waits for another lost store](replace-waits-for-other-lost-store.md)
 - [The reserve of a full disk (suspect-24)](reserve-of-a-full-disk.md)
 - [Restore and export never completed on a slow link](restore-and-export-on-slow-link.md)
 - [A restore dropped the batches after the last commit](restore-batches-after-last-commit.md)
 - [A damaged segment hid its intact duplicates](restore-damaged-duplicate-segment.md)
 - [A restore failed on a slow cluster](restore-fenced-by-itself.md)
 - [A restored cluster decides a lost ID that is dated ahead](restore-id-dated-ahead.md)
+- [A restore cannot connect over a long round trip](restore-long-round-trip.md)
 - [A restore by time included later commits of the second release](restore-time-of-second-release.md)
 - [A brief 404 ended a restore](restore-transient-404.md)
 - [Restores under a clock that is behind reused versions](restore-under-earlier-clock.md)
 - [A restore gave up at EIO, and wrote a redirected file unchecked](restore-unreadable-base-and-redirected-file.md)
 - [Earlier releases missed a resumed base](resumed-manifest-for-earlier-releases.md)
 - [The retention deleted the input of a running restore](retention-deletes-restore-input.md)
+- [The retention of a full archive looked like a loss](retention-on-full-volume.md)
 - [The retention deleted unrelated files, and stopped at an undeletable one](retention-unrelated-and-undeletable-objects.md)
 - [A returning gateway steps cluster time (open)](returning-gateway-steps-cluster-time.md)
 - [A returning store made keys expire early](returning-store-expires-keys-early.md)
@@ -315,6 +334,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [A rollback during the recovery of a shard (suspect-12)](rollback-during-shard-recovery.md)
 - [Scan pages with deadlines exceeded 4 MiB](scan-page-deadlines.md)
 - [The second read of a transaction returns an expired key](second-read-of-expired-key.md)
+- [The undo of a second exploit reinstated the first](second-undo-reinstates-exploit.md)
 - [outage-6: a sequencer that could not read kept the lease](sequencer-that-cannot-read.md)
 - [A sequencer that received no large packets kept the lease](sequencer-without-drain.md)
 - [Shared ranges exceeded a store's memory (suspect-19)](shared-ranges-exceeded-memory.md)
@@ -322,6 +342,9 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Storage skipped commits after a full disk (data-1)](skipped-commits-after-full-disk.md)
 - [A slow link to the first endpoint prevented failover](slow-endpoint-failover.md)
 - [Suspected regressions of large commits (refuted)](slow-follower-without-spare-cpu.md)
+- [A test's slow link was slower under load](slow-link-proxy-accumulates-latency.md)
+- [A restarted store never caught up while all log reads were slow](slow-log-reads-stopped-recovery.md)
+- [A watch never advanced while all log reads were slow](slow-log-reads-stopped-watches.md)
 - [Slow retries, and retries against range deletes, starved](slow-retries-starve.md)
 - [An open watch interrupts slow uploads in C++ and C#](slow-upload-beside-watch.md)
 - [A commit that was slow to upload never committed](slow-upload.md)

@@ -12,4 +12,4 @@ Suspected by an independent model-run review of the [fix for renamed archives](e
 
 **Test.** `TestSnapshotOfUnmountedVolumeGetsNewArchiveID` fails without the fix.
 
-**Cost.** An archive whose volume gets another mount point has a new ID, so erasures wait for up to 10 minutes after the move.
+**Cost.** An archive whose volume gets another mount point has a new ID, so erasures wait for up to 10 minutes after the move. An independent model-run test of the fix showed the same wait if `--to` was a symbolic link to another volume, and is changed to its target after the link was removed.
