@@ -135,11 +135,12 @@ func TestKnownIssueArchiverStopsAtDiscardedBatchWithoutCommit(t *testing.T) {
 
 	ctx := newTimeoutContext(t, harness.RecoveryTimeout)
 	_, symptom := cluster.RunCommand(ctx, "archive", "--to", directory, "--stores", strings.Join(cluster.StoreAddresses, ","))
+	if ctx.Err() == nil {
+		require.ErrorContains(t, symptom, "the archive has batches that the cluster has lost")
+	}
 	// The exit is right if the third store was behind.
 	if ctx.Err() != nil || !isKept {
 		symptom = nil
-	} else {
-		require.ErrorContains(t, symptom, "the archive has batches that the cluster has lost")
 	}
 	knownissue.ExpectFailure(t, "archiver-stops-without-lost-commit", symptom)
 }

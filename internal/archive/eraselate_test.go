@@ -101,9 +101,11 @@ func checkLatePutAfterRetention(t *testing.T, writerLag time.Duration) (waitErr,
 
 func TestRetentionKeepsSegmentUntilItsPutsHaveExpired(t *testing.T) {
 	t.Parallel()
-	waitErr, symptom := checkLatePutAfterRetention(t, 0)
-	require.NoError(t, symptom)
-	require.NoError(t, waitErr)
+	for _, writerLag := range []time.Duration{0, objectstore.RequestLifetime - 2*time.Minute} {
+		waitErr, symptom := checkLatePutAfterRetention(t, writerLag)
+		require.NoError(t, symptom, "writerLag is %s", writerLag)
+		require.NoError(t, waitErr, "writerLag is %s", writerLag)
+	}
 }
 
 func TestErasureWaitsForPutOfSegmentThatRetentionMayDelete(t *testing.T) {

@@ -105,7 +105,11 @@ func TestSilentHostsShareOneConnectTimeout(t *testing.T) {
 	s := newSearchSession(t, 2, 1)
 	waitForSearch(t, func() bool {
 		startTime := time.Now()
-		return s.findPrimary(t.Context(), 0) == nil && time.Since(startTime) <= 2500*time.Millisecond
+		err, elapsed := s.findPrimary(t.Context(), 0), time.Since(startTime)
+		if err == nil {
+			require.Less(t, elapsed, 2*connectTimeout, "a search has waited for each silent host")
+		}
+		return err == nil && elapsed <= 2500*time.Millisecond
 	})
 }
 
