@@ -79,6 +79,9 @@ func (s *Set) reportReplica(
 	switch {
 	case !topology.IsMember(placement, s.name) || readyErr == nil:
 		return ""
+	case local.partition != 0 && !layout.Partitions[local.partition].IsCreated:
+		// It takes no entries yet, and one faulty member keeps the replicas of all others from becoming ready.
+		return ""
 	case len(status.Awaited) > 0:
 		var names []string
 		for _, member := range status.Awaited {
