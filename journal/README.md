@@ -174,6 +174,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Damaged copies released the log (data-3)](damaged-copies-released-the-log.md)
 - [A dead store held the log during a move (outage-4, part of suspect-27)](dead-store-held-the-log-during-a-move.md)
 - [Keys outlast their deadlines after a reboot of all stores (no fix is possible)](deadlines-after-reboot-of-all-stores.md)
+- [A returning majority serves the history that a forced recovery discarded](discarded-majority-returns.md)
 - [A discarded membership made intact stores delete their logs](discarded-membership-deletes-logs.md)
 - [An empty snapshot ID read the current state](empty-snapshot-id.md)
 - [An empty store joined any cluster at its peers (suspect-5)](empty-store-joined-any-cluster.md)
@@ -222,6 +223,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [A forced recovery used versions again (suspect-1)](forced-recovery-versions.md)
 - [A forced recovery refuses shards without a common batch](forced-recovery-without-common-batch.md)
 - [Commits after a forced recovery were never stored (data-5)](forced-recovery.md)
+- [A queue partition that could not form made its healthy members unready](forming-partition-makes-stores-unready.md)
 - [Go watches had no progress marks on an idle cluster](go-idle-progress-marks.md)
 - [An append to a returned key overwrote the next field](go-result-aliasing.md)
 - [Go leaked long snapshots while a store was paused](go-snapshot-resends.md)
@@ -277,6 +279,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [A store that died during the creation of a partition left the others unready (outage-22)](partition-creation-loses-member.md)
 - [One command failed its whole pipeline](pipeline-errors.md)
 - [Placement relied on stores with full disks (outage-11)](placement-on-full-disks.md)
+- [A store with hung disk writes blocks the rebuild or removal of another](placement-on-hung-disks.md)
 - [Where a store discards data](places-that-discard-data.md)
 - [The simulation did not recognize a planted loss of commits](planted-bug-has-new-symptom.md)
 - [A damaged position on every copy lost all rows](position-lost-on-all-copies.md)

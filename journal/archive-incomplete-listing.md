@@ -10,8 +10,8 @@ Found by an independent model-run test of the operator's tools.
 
 **Rejected.** A prefix without its final slash, or a larger page, only raises the number of markers that it takes. The listing of versions for every call is too slow: each page scans the directory, which took 0.5 s for 20,000 objects.
 
-**Still open.** Behind a proxy that replaces the `Server` header, restores and archivers still report a gap. The same can happen with a run of 1,002 markers after the first 10,000 names, which the retention does not produce.
+**Still open.** Behind a proxy that replaces the `Server` header, restores and archivers still report a gap. The same can happen with a run of 1,002 markers after the first 10,000 names, which the retention does not produce. An independent model-run test of the fix found that 1,002 markers of earlier holds also hide the hold of a running restore, because that listing starts after a name and so skips the versions. No fix was tried for that.
 
-**Tests.** `TestDeleteMarkersHideNoObjects` runs SeaweedFS, and fails without either part of the fix. `TestListingEndsWhileObjectsAreAdded` fails without the limit. `TestKnownIssueDeleteMarkersHideObjectsBehindProxy` shows the open case.
+**Tests.** `TestDeleteMarkersHideNoObjects` runs SeaweedFS, and fails without either part of the fix. `TestListingEndsWhileObjectsAreAdded` fails without the limit. `TestKnownIssueDeleteMarkersHideObjectsBehindProxy` and `TestKnownIssueDeleteMarkersHideHoldOfRestore` show the open cases.
 
 **Cost.** A listing on SeaweedFS makes at least one or two more requests. With a run of markers it reads all of them: 3.6 s for 4,500 deleted segments, and more than in proportion beyond that, so old versions and their markers should be removed. An erasure lists the versions twice more, and those of the writers' records.

@@ -349,6 +349,47 @@ func TestKnownIssueForcedRecoveryFromCopyOfEarlierReleaseReusesVersions(t *testi
 	knownissue.ExpectFailure(t, "copy-without-origin", recoverFromOldDisk(t, restoreWithoutOrigin, true))
 }
 
+// The lost history has moved the commit log to stores that the recovery has not reached. See
+// journal/discarded-majority-returns.md.
+func TestKnownIssueReturningMajorityServesDiscardedHistory(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	first, emptied, behind := cluster.Stores[0], cluster.Stores[1], cluster.Stores[2]
+	commitKeys(t, cluster, "kept/")
+	behind.Kill()
+	commitKeys(t, cluster, "lost/")
+	for _, store := range []*devcluster.Process{behind, emptied} {
+		_, err := cluster.RunCommand(newTimeoutContext(t, 2*harness.RecoveryTimeout), "cluster", "replace", store.Name,
+			startSpareStore(t, cluster), "--stores", cluster.GetAdvertisedAddress(first))
+		require.NoError(t, err)
+	}
+	killAll(cluster.Stores)
+	require.NoError(t, errors.Join(os.RemoveAll(emptied.DataDirectory), emptied.Start(), behind.Start()))
+	require.NoError(t, runPrintedRecovery(t, cluster, behind))
+	killAll(cluster.Stores)
+
+	returning := append([]*devcluster.Process{first}, cluster.Stores[3:]...)
+	for _, store := range returning {
+		require.NoError(t, store.Start())
+	}
+	// A new node has not seen the recovery.
+	config := seqkv.Config{StoreAddresses: []string{cluster.GetAdvertisedAddress(first)}}
+	var symptom error
+	_ = harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		db, err := seqkv.Open(ctx, config)
+		if err != nil {
+			return err
+		}
+		defer db.Close()
+		response, err := db.Read(ctx, seqkv.ReadRequest{Keys: [][]byte{[]byte("lost/0")}})
+		if err == nil && response.Entries[0].Exists {
+			symptom = fmt.Errorf("a read at version %d returns a discarded commit", response.ReadVersion)
+		}
+		return err
+	})
+	knownissue.ExpectFailure(t, "discarded-majority-returns", symptom)
+}
+
 // The third release does not tell its peers that its directory is a copy.
 func TestKnownIssueForcedRecoveryWithCopyThatRunsEarlierReleaseReusesVersions(t *testing.T) {
 	t.Parallel()

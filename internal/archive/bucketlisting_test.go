@@ -3,6 +3,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -83,4 +84,27 @@ func TestKnownIssueDeleteMarkersHideObjectsBehindProxy(t *testing.T) {
 		require.ErrorIs(t, symptom, ErrDamaged)
 	}
 	knownissue.ExpectFailure(t, "delete-markers-behind-proxy", symptom)
+}
+
+// Each minute of a restore leaves one such marker.
+func TestKnownIssueDeleteMarkersHideHoldOfRestore(t *testing.T) {
+	t.Parallel()
+	options, client := startSeaweedFS(t)
+	require.NoError(t, client.EnableVersioning(t.Context(), "archive"))
+	objects, err := objectstore.Open("s3://archive/game", options)
+	require.NoError(t, err)
+	archiveSecrets(t, objects)
+	addDeleteMarkers(t, objects, holdPrefix+"-%04d", seaweedPageEntries)
+	release, err := SuspendRetention(t.Context(), objects)
+	require.NoError(t, err)
+	defer release()
+	opened, err := openRepository(t.Context(), objects)
+	require.NoError(t, err)
+	isHeld, err := (&Archiver{repository: *opened}).checkHolds(t.Context())
+	require.NoError(t, err)
+	var symptom error
+	if !isHeld {
+		symptom = errors.New("the archiver does not see the hold of a running restore")
+	}
+	knownissue.ExpectFailure(t, "delete-markers-hide-hold", symptom)
 }
