@@ -9,3 +9,4 @@ Models noted these while reading the code or in runs under load.
 - After an overload, one scan failed with "snapshot has a key that expired more than 5s ago".
 - A store exited after a write error on a staged table, although it had logged that the write would be retried.
 - Behind a proxy that hides a versioned SeaweedFS, one restore was planned without an error although the log was not listed, so it may end early at a lagging `head`.
+- A backup that pins a store with hung disk writes waits 30 s, and its next attempt can choose that store again, because `exportSnapshot` confirms the pin before its checkpoint. No run was watched through all three attempts.
