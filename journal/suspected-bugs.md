@@ -5,7 +5,6 @@ Models noted these while reading the code or in runs under load.
 - After a move from a store that stays in the cluster, that store may keep its copy for as long as every member has lost rows of another shard (`hasOtherCopy`).
 - With five replicas, recovered stores awaited a store that had returned with a discarded history and exited. This may be the known wait of a majority for a missing store.
 - With two queue partitions, `cluster recover` timed out while partition 1 awaited members that only the lost history of the commit log had added. Starting those empty was not tried.
-- A backup waits 30 s for a store whose writes hang, and can choose it again.
 - After an overload, one scan failed with "snapshot has a key that expired more than 5s ago".
 - A store exited after a write error on a staged table, although it had logged that the write would be retried.
 - Behind a proxy that hides a versioned SeaweedFS, one restore was planned without an error although the log was not listed, so it may end early at a lagging `head`.
