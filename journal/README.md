@@ -362,6 +362,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [A stop just after another store's failure (suspect-21)](stop-just-after-a-failure.md)
 - [Panics and exits of storage on a faulty disk (suspect-23)](storage-exits-on-disk-faults.md)
 - [outage-7: nodes, watches and the archiver stayed on a store that could not read](store-that-cannot-read.md)
+- [A leaving leader hands over to a voter that cannot win](successor-without-quorum.md)
 - [Suspected gaps in the limits of the API (suspect-18, suspect-19)](suspected-api-limits.md)
 - [Suspected bugs without a test](suspected-bugs.md)
 - [An import into tables takes at least 10 s per shard (test-4)](ten-seconds-per-shard.md)

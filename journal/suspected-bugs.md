@@ -9,3 +9,5 @@ Models noted these while reading the code or in runs under load.
 - A store exited after a write error on a staged table, although it had logged that the write would be retried.
 - Behind a proxy that hides a versioned SeaweedFS, one restore was planned without an error although the log was not listed, so it may end early at a lagging `head`.
 - A backup that pins a store with hung disk writes waits 30 s, and its next attempt can choose that store again, because `exportSnapshot` confirms the pin before its checkpoint. No run was watched through all three attempts.
+- An import of tiny values followed by values of 1 kB failed in one of four runs at 750 kB/s, as did that of 90a87b3. It limits the transactions in flight, not their bytes.
+- During an erasure in a SeaweedFS bucket with suspended versioning and delete markers, an archiver logged a gap in one of six runs. Whether the gap was real was not checked.

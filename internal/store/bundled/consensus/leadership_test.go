@@ -1,11 +1,13 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/timing"
 )
 
@@ -75,4 +77,20 @@ func TestTimeoutsAllowForSlowDisks(t *testing.T) {
 		s.runFor(syncTime + 10*time.Millisecond)
 		leader.pausedUntil = s.now + 700*time.Millisecond
 	})
+}
+
+// A leader that leaves its group requests such a transfer until another member leads.
+func TestKnownIssueLeavingLeaderChoosesSuccessorWithoutQuorum(t *testing.T) {
+	s, leader, followers := startGroup(1, 4, "")
+	s.cutPair(followers[0], followers[1])
+	s.cutPair(followers[0], followers[2])
+	s.runFor(2 * time.Second)
+	require.Same(t, leader, s.findLeader())
+	require.NoError(t, leader.transferLeadership(""))
+	successorID := leader.raft.BasicStatus().LeadTransferee
+	var symptom error
+	if successorID == followers[0].id {
+		symptom = errors.New("the successor reaches only the leader, so it ends the term and cannot win")
+	}
+	knownissue.ExpectFailure(t, "successor-without-quorum", symptom)
 }
