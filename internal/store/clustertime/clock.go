@@ -213,6 +213,16 @@ func (c *Clock) Adjust(wallTime time.Time, hasAllPeers bool) {
 	}
 }
 
+// Follow replaces Adjust in a process whose time no other observes. It slows the clock while that is ahead of
+// referenceTime, the cluster time of the stores. It ignores zero.
+func (c *Clock) Follow(referenceTime int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.line = c.getLine(); referenceTime != 0 {
+		c.line.correction = max(min(referenceTime-c.line.startTime, 0), -maxCorrection.Microseconds())
+	}
+}
+
 // GetWarnings returns a warning for the status of storeName if the clock was far from its wall clock
 // at the last call of Adjust.
 func (c *Clock) GetWarnings(storeName string) []string {

@@ -22,7 +22,7 @@ func (t *Tracker) mayJoin(p *Peer, layout *clusterpb.Topology) bool {
 		return layout.ClusterId == clusterID
 	}
 	p.proposal.Store(layout)
-	return topology.FindProcess(layout, t.name).GetAddress() == t.config.Address
+	return t.observer != nil || topology.FindProcess(layout, t.name).GetAddress() == t.config.Address
 }
 
 // SelectCluster makes an empty store join the cluster with clusterID, which may be empty, and no other.
@@ -34,7 +34,7 @@ func (t *Tracker) SelectCluster(clusterID string) {
 
 // selectSeedCluster selects the cluster that has most of the seeds, unless another process has this address in it.
 func (t *Tracker) selectSeedCluster() {
-	if t.config.Endpoint.GetClusterID() != "" {
+	if t.config.Endpoint.GetClusterID() != "" || t.observer != nil {
 		return
 	}
 	for _, p := range t.peers {

@@ -71,7 +71,9 @@ func (t *Tracker) connectPeer(ctx context.Context, p *Peer) error {
 	dialDuration, meter := timing.AttemptTimeout, &roundTripMeter{peer: p}
 	for kind := range links {
 		start := time.Now()
-		conn, err := transport.Dial(ctx, t.config.Endpoint, p.Address, timing.AttemptTimeout)
+		dialContext, cancelDial := context.WithTimeout(ctx, timing.AttemptTimeout)
+		conn, err := t.config.Endpoint.Dial(dialContext, p.Address, t.service)
+		cancelDial()
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -38,8 +39,12 @@ type Config struct {
 // PublishReport. The other methods are safe for concurrent use.
 type Tracker struct {
 	config Config
-	name   string
-	tasks  sync.WaitGroup
+	// name is empty in an observer, and observer is nil in any other tracker.
+	name     string
+	observer *observerState
+	// service is what the links are dialed to.
+	service string
+	tasks   sync.WaitGroup
 	// startTime is the origin of readSendTime.
 	startTime time.Time
 
@@ -70,6 +75,7 @@ type Tracker struct {
 func NewTracker(config Config) *Tracker {
 	t := &Tracker{
 		config: config, name: config.Endpoint.Name, peers: make(map[string]*Peer), lastReport: &clusterpb.Report{},
+		service:     transport.ServiceName,
 		startTime:   time.Now(),
 		states:      statePublisher{changed: make(chan struct{})},
 		subscribers: subscriberSet{topologyVersions: make(map[*wire.Conn]uint64)},

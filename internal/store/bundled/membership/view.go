@@ -32,7 +32,7 @@ type View struct {
 	// Rank is the index of this process in the topology.
 	Rank int
 	// Reports has the live processes, and LastReports also those that were live before. Both
-	// include this process.
+	// include this process, unless it is an observer.
 	Reports, LastReports map[string]*clusterpb.Report
 	Peers                map[string]*Peer
 	// Lost names the processes that have not been live for Config.LossDelay.
@@ -64,8 +64,14 @@ func (t *Tracker) BuildView(
 		Topology: layout, Local: local, Peers: make(map[string]*Peer),
 		Reports: map[string]*clusterpb.Report{t.name: local}, LastReports: map[string]*clusterpb.Report{t.name: local},
 	}
+	if t.observer != nil {
+		clear(v.Reports)
+		clear(v.LastReports)
+	}
 	if layout == nil {
 		return v
+	} else if t.observer != nil {
+		v.Rank = t.getObserverRank(layout)
 	}
 	now, shardProcessCount := time.Now(), 0
 	reportTimes := map[string]time.Time{t.name: now}
