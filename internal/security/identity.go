@@ -21,7 +21,7 @@ const (
 // check this name instead of the dialed host because game servers have short-lived addresses.
 const PeerName = "peer.seqkv.internal"
 
-// NodeName replaces PeerName in a node certificate, which can dial internal links but not accept them.
+// NodeName replaces PeerName in a node certificate, which can dial internal links, and accept them only as a relay.
 // A release that does not know the name refuses the certificate.
 const NodeName = "node.seqkv.internal"
 
@@ -68,7 +68,7 @@ func (a *Authority) NewAPIClientConfig() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: a.trusted.getValue().pool}
 }
 
-func (a *Authority) verifyPeer(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
+func (a *Authority) verifyPeer(chain []*x509.Certificate, usage x509.ExtKeyUsage, acceptsNode bool) error {
 	if len(chain) == 0 {
 		return errors.New("peer sent no certificate")
 	}
@@ -76,7 +76,7 @@ func (a *Authority) verifyPeer(chain []*x509.Certificate, usage x509.ExtKeyUsage
 		DNSName: PeerName, Roots: a.trusted.getValue().pool,
 		Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage},
 	}
-	if usage == x509.ExtKeyUsageClientAuth && chain[0].VerifyHostname(NodeName) == nil {
+	if acceptsNode && chain[0].VerifyHostname(NodeName) == nil {
 		options.DNSName = NodeName
 	}
 	for _, intermediate := range chain[1:] {
@@ -92,7 +92,7 @@ func (a *Authority) verifyOwn(certificate *tls.Certificate) error {
 	if err != nil {
 		return err
 	}
-	return a.verifyPeer(chain, x509.ExtKeyUsageClientAuth)
+	return a.verifyPeer(chain, x509.ExtKeyUsageClientAuth, true)
 }
 
 // checkRenewal returns an error if renewed is not valid for internal links and previous still is.
@@ -133,14 +133,19 @@ func LoadIdentity(directory string) (*Identity, error) {
 }
 
 // NewPeerClientConfig returns the configuration for dialing internal links with mutual TLS.
-func (i *Identity) NewPeerClientConfig() *tls.Config {
+func (i *Identity) NewPeerClientConfig() *tls.Config { return i.newClientConfig(false) }
+
+// NewRelayClientConfig is NewPeerClientConfig for the link to the relay of a host, which may have a node certificate.
+func (i *Identity) NewRelayClientConfig() *tls.Config { return i.newClientConfig(true) }
+
+func (i *Identity) newClientConfig(acceptsNode bool) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		ServerName: PeerName,
 		// VerifyConnection replaces the built-in verification, whose authorities cannot be reloaded.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return i.authority.verifyPeer(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
+			return i.authority.verifyPeer(state.PeerCertificates, x509.ExtKeyUsageServerAuth, acceptsNode)
 		},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return i.certificate.getValue(), nil
@@ -156,7 +161,7 @@ func (i *Identity) NewPeerServerConfig() *tls.Config {
 		GetCertificate: i.getCertificate,
 		ClientAuth:     tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return i.authority.verifyPeer(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+			return i.authority.verifyPeer(state.PeerCertificates, x509.ExtKeyUsageClientAuth, true)
 		},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -48,6 +49,10 @@ type Endpoint struct {
 	Address string
 	// ClientTLS and ServerTLS, if set, secure dialed and accepted connections.
 	ClientTLS, ServerTLS *tls.Config
+	// RelayTLS replaces ClientTLS in DialRelay.
+	RelayTLS *tls.Config
+	// IsRelay says that the process is a relay outside a store, which has the rights of a node.
+	IsRelay bool
 	// LaneActivity is shared by the windows of the process.
 	LaneActivity lane.Activity
 	// CheckHello, if set, gets the handshake of each accepted connection. An error refuses the connection.
@@ -153,14 +158,23 @@ func (c *Conn) receiveHello(local *pb.Hello) error {
 
 // Dial connects to service at address. ctx limits the handshake, not the connection.
 func (e *Endpoint) Dial(ctx context.Context, address, service string) (*Conn, error) {
+	return e.dialService(ctx, address, service, e.ClientTLS)
+}
+
+// DialRelay is Dial for the relay of a host, which may have a node certificate.
+func (e *Endpoint) DialRelay(ctx context.Context, address, service string) (*Conn, error) {
+	return e.dialService(ctx, address, service, cmp.Or(e.RelayTLS, e.ClientTLS))
+}
+
+func (e *Endpoint) dialService(ctx context.Context, address, service string, clientTLS *tls.Config) (*Conn, error) {
 	raw, err := (&net.Dialer{Timeout: timing.RequestTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	socket := newSocket(raw)
 	var stream net.Conn = socket
-	if e.ClientTLS != nil {
-		config := e.ClientTLS.Clone()
+	if clientTLS != nil {
+		config := clientTLS.Clone()
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(address)
 		}

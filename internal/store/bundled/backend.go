@@ -84,6 +84,7 @@ func Open(config Config) (*Backend, error) {
 	}
 	config.Endpoint.CheckHello = b.observeHello
 	config.Endpoint.Handle(transport.ServiceName, b.serveConnection)
+	config.Endpoint.HandleNodes(transport.RelayServiceName, b.serveConnection)
 	b.tasks.Go(b.runMonitor)
 	b.tasks.Go(b.runPlacement)
 	b.tasks.Go(func() { b.replicas.RunTruncation(b.ctx, &b.retention) })

@@ -7,7 +7,7 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// serveConnection handles the requests of one peer or operator. A handler that returns nil replies
+// serveConnection handles the requests of one peer, relay or operator. A handler that returns nil replies
 // by itself, and one that blocks has the connection to itself.
 func (b *Backend) serveConnection(conn *wire.Conn) {
 	defer b.cluster.Unsubscribe(conn)
@@ -16,6 +16,11 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 		frame, err := conn.Receive()
 		if err != nil {
 			return
+		}
+		if err := checkRelayRequest(conn, frame); err != nil {
+			frame.Release()
+			conn.Reply(frame, nil, err)
+			continue
 		}
 		switch frame.Type {
 		case transport.TypeSubscribe:

@@ -9,10 +9,16 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// Dial connects to the cluster service at address within timeout.
+// RelayServiceName is the part of the service that a relay outside a store may use, from protocol version 6.
+const RelayServiceName = "relay"
+
+// Dial connects to the cluster service at address within timeout, or to its part for relays if endpoint is one.
 func Dial(ctx context.Context, endpoint *wire.Endpoint, address string, timeout time.Duration) (*wire.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	if endpoint.IsRelay {
+		return endpoint.Dial(ctx, address, RelayServiceName)
+	}
 	return endpoint.Dial(ctx, address, ServiceName)
 }
 
