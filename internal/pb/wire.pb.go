@@ -2992,8 +2992,10 @@ type Announcement struct {
 	// RelayReport.relay_id, once the sender pushes the verdicts for that relay on this link.
 	RelayId uint64 `protobuf:"fixed64,2,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
 	// Number of frames of verdicts that the sender has dropped on this link.
-	LossCount     uint64           `protobuf:"varint,3,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
-	Status        *SequencerStatus `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
+	LossCount uint64           `protobuf:"varint,3,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
+	Status    *SequencerStatus `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
+	// The sender pushes the verdicts for the relays of hosts on this link too. From protocol version 6.
+	IsForwarding  bool `protobuf:"varint,5,opt,name=is_forwarding,json=isForwarding,proto3" json:"is_forwarding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3054,6 +3056,13 @@ func (x *Announcement) GetStatus() *SequencerStatus {
 		return x.Status
 	}
 	return nil
+}
+
+func (x *Announcement) GetIsForwarding() bool {
+	if x != nil {
+		return x.IsForwarding
+	}
+	return false
 }
 
 // RelayReport answers an Announcement.
@@ -3617,13 +3626,14 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"node_count\x18\x03 \x01(\rR\tnodeCount\x1aA\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
-	"\x0econflict_count\x18\x02 \x01(\x04R\rconflictCount\"\x98\x01\n" +
+	"\x0econflict_count\x18\x02 \x01(\x04R\rconflictCount\"\xbd\x01\n" +
 	"\fAnnouncement\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x19\n" +
 	"\brelay_id\x18\x02 \x01(\x06R\arelayId\x12\x1d\n" +
 	"\n" +
 	"loss_count\x18\x03 \x01(\x04R\tlossCount\x126\n" +
-	"\x06status\x18\x04 \x01(\v2\x1e.seqkv.wire.v1.SequencerStatusR\x06status\"\xae\x01\n" +
+	"\x06status\x18\x04 \x01(\v2\x1e.seqkv.wire.v1.SequencerStatusR\x06status\x12#\n" +
+	"\ris_forwarding\x18\x05 \x01(\bR\fisForwarding\"\xae\x01\n" +
 	"\vRelayReport\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\x06R\arelayId\x12B\n" +
 	"\bversions\x18\x02 \x03(\v2&.seqkv.wire.v1.SequencerStatus.VersionR\bversions\x12@\n" +

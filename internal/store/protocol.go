@@ -11,6 +11,10 @@ import (
 // Service is the name under which a store process serves nodes.
 const Service = "store"
 
+// VerdictService is dialed by the relay of a host, from protocol version 6. The store process then sends the
+// requests: TypeAnnounce, TypePublish and TypeTop.
+const VerdictService = "verdicts"
+
 // Frame types of Service, with their bodies and replies.
 const (
 	// TypeRead is a pb.ReadRequest, answered with a pb.ReadResult.
@@ -81,6 +85,8 @@ const (
 	TypeLockErasure
 	// TypeArchiverProgress is a pb.ArchiverProgress. It is not answered.
 	TypeArchiverProgress
+	// TypeForward is TypePublish for the relays of hosts, with whole origins. It needs protocol version 6.
+	TypeForward
 )
 
 // ErrNotJoined is the cause of a NewNotJoinedError of this process.
