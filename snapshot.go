@@ -23,7 +23,7 @@ type Snapshot struct {
 }
 
 // OpenSnapshot pins a snapshot that has every acknowledged commit, and renews it until Close. It
-// returns [ErrIncompatible] on PostgreSQL and below cluster version 4, and [ErrOverloaded] if 16 are open.
+// returns [ErrIncompatible] on PostgreSQL, and [ErrOverloaded] if 16 are open.
 // ctx limits only the opening.
 func (db *DB) OpenSnapshot(ctx context.Context) (*Snapshot, error) {
 	id, err := db.CreateSnapshot(ctx)

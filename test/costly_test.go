@@ -70,9 +70,9 @@ func TestManyRangesDuringExpiryBacklogKeepTheEpoch(t *testing.T) {
 	}
 }
 
-func TestQueueThatStoppedThePreviousReleaseDrains(t *testing.T) {
+func TestQueueThatStoppedTheSecondReleaseDrains(t *testing.T) {
 	skipWithRaceDetector(t)
-	c := startMixedCluster(t)
+	c := startBinaries(t, getVersion4Binary(t), getBinary(t), harness.Options{})
 	db := c.Clients[3].DB
 	undecided := commitRangesWhileKeysExpire(t, db)
 	require.True(t, undecided != nil, "the previous release decided every entry")

@@ -41,17 +41,10 @@ func TestFaultsInMixedCluster(t *testing.T) {
 	})
 }
 
-// resendAfterGap is for the previous release, whose nodes need the timer when a request to resend is among the missed
-// verdicts. It resends only the entries for which the lookup after a reported gap finds no outcome.
-var resendAfterGap = sourcePatch{
-	"internal/node/lookups.go",
-	"h.node.lookups.add(h.node.waiters.listIDs())", "h.node.lookups.insert(h.node.waiters.listIDs(), true)",
-}
-
 // TestUpgradeInAnyOrderNeedsNoFallbackLookup upgrades, rolls back, upgrades again and finalizes, under load.
 func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {
 	t.Parallel()
-	runUpgradesWithoutFallback(t, []sourcePatch{resendAfterGap}, nil)
+	runUpgradesWithoutFallback(t, nil, nil)
 }
 
 // TestUpgradeInAnyOrderLosesNoEntry runs nodes that do not resend after a gap, which would hide an entry that a
@@ -159,23 +152,6 @@ func TestKnownIssueLostResendRequestDelaysLargeEntry(t *testing.T) {
 	commit(t, cluster.Clients[0], newPut("key", strings.Repeat("v", 64<<10)))
 	var symptom error
 	if count := getCounter(t, cluster.Nodes[0], "seqkv_fallback_lookups_total"); count > 0 {
-		symptom = fmt.Errorf("the node made %v fallback lookups", count)
-	}
-	knownissue.ExpectFailure(t, "suspect-31", symptom)
-}
-
-// This is the case that resendAfterGap keeps out of TestUpgradeInAnyOrderNeedsNoFallbackLookup.
-func TestKnownIssueLostResendRequestDelaysSecondRelease(t *testing.T) {
-	t.Parallel()
-	c := startMixedCluster(t)
-	c.swapBinary(buildStoreThatLosesResendRequests(t), c.Stores...)
-	const counterName = "seqkv_fallback_lookups_total"
-	countBefore := getCounter(t, c.Nodes[0], counterName)
-	for range 2 {
-		require.Equal(t, history.Committed, commit(t, c.Clients[0], newAdd("counter", 1)).Status)
-	}
-	var symptom error
-	if count := getCounter(t, c.Nodes[0], counterName) - countBefore; count > 0 {
 		symptom = fmt.Errorf("the node made %v fallback lookups", count)
 	}
 	knownissue.ExpectFailure(t, "suspect-31", symptom)

@@ -249,7 +249,7 @@ func checkRollingUpgrade(t *testing.T, options devcluster.Options) {
 	output, err = c.runCommand(c.oldBinary, "node", "--name", "late", "--listen", "127.0.0.1:0", "--stores",
 		strings.Join(c.StoreAddresses, ","))
 	require.Error(t, err)
-	require.Regexp(t, `"late" speaks protocol versions 3 to 4, but "store-\d" speaks 5 to 5`, output)
+	require.Regexp(t, `"late" speaks protocol versions 4 to 5, but "store-\d" speaks 6 to 6`, output)
 	stop()
 	checkHistory(t, c.Cluster, withFaults)
 }
@@ -265,16 +265,14 @@ func TestPreviousReleaseRefusesFinalizedDataDirectory(t *testing.T) {
 	output, err = c.runCommand(c.oldBinary, "store", "--name", store.Name, "--listen", "127.0.0.1:0",
 		"--admin-listen", "127.0.0.1:0", "--data-dir", store.DataDirectory, "--peers", store.Address)
 	require.Error(t, err)
-	require.Contains(t, output, "identity file has format version 02")
+	require.Contains(t, output, "identity file has format version 03")
 }
 
 // TestUpgradeOpensQueuedTransactions has only the old release write the data and the queue, and
 // only the new one read them.
 func TestUpgradeOpensQueuedTransactions(t *testing.T) {
 	t.Parallel()
-	// The command lines of the previous release keep working.
-	nodeFlags := []string{"--verdict-listen", "127.0.0.1:0", "--verdict-advertise", "127.0.0.1:7401"}
-	c := startMixedLayout(t, withNodeSequencer(devcluster.Options{NodeFlags: nodeFlags}))
+	c := startMixedLayout(t, withNodeSequencer(devcluster.Options{}))
 	c.decideEveryStatus()
 	submitter := c.Nodes[0]
 	submitter.Command = append(submitter.Command, "--priority", "0")

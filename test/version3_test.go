@@ -4,16 +4,14 @@ package test
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/devcluster"
-	"github.com/seqkv/seqkv/internal/knownissue"
-	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/harness"
 )
 
@@ -24,10 +22,14 @@ func startVersion3Cluster(t *testing.T, options devcluster.Options) *mixedCluste
 	return startRelease(t, version3Commit, harness.Options{Options: options, EmbeddedCount: noEmbeddedNode})
 }
 
-func (c *mixedCluster) requireClusterVersion(expected uint32) {
-	status, err := c.GetStatus(c.t.Context())
-	require.NoError(c.t, err)
-	require.Equal(c.t, expected, status.ClusterVersion)
+func (c *mixedCluster) waitForClusterVersion(expected uint32) {
+	require.NoError(c.t, harness.WaitUntil(c.t.Context(), func(ctx context.Context) error {
+		status, err := c.GetStatus(ctx)
+		if err == nil && status.ClusterVersion != expected {
+			err = fmt.Errorf("cluster version is %d, expected %d", status.ClusterVersion, expected)
+		}
+		return err
+	}))
 }
 
 // waitForTableOptions waits until a gateway has set the options that the first release's schema lacks.
@@ -41,91 +43,56 @@ func waitForTableOptions(t *testing.T, url string) {
 	}))
 }
 
+// getVersion4Binary returns the second release, changed only to accept this release's handshake, so that a test can
+// embed a node and send operator's requests. It stores the formats of cluster version 4.
+func getVersion4Binary(t *testing.T) string {
+	getReleaseBinary(t, version4Commit)
+	return buildPatchedBinary(t, getReleaseDirectory(version4Commit),
+		sourcePatch{"internal/wire/frame.go", "MaxVersion = 4", "MaxVersion = 5"},
+		sourcePatch{"internal/store/bundled/admin/controller.go", "ClusterVersion: wire.MaxVersion", "ClusterVersion: 4"})
+}
+
 // TestReleasesOpenDataOfVersion3 opens and restores what the first release has stored, and what the
 // second one has added before and after its finalization.
 func TestReleasesOpenDataOfVersion3(t *testing.T) {
 	t.Parallel()
 	for name, getOptions := range releaseLayouts {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			options := getOptions(t)
-			c, version4Binary := startVersion3Cluster(t, options), getReleaseBinary(t, version4Commit)
-			checkNewRelease := func(expectedVersion uint32) {
+		for stepCount, writer := range []string{"first release", "second release", "finalized second release"} {
+			t.Run(name+"/"+writer, func(t *testing.T) {
+				t.Parallel()
+				options := getOptions(t)
+				c := startVersion3Cluster(t, options)
 				c.writeTablesAndLog()
+				if stepCount >= 1 {
+					c.reopenWith(getReleaseBinary(t, version4Commit))
+					if stepCount == 2 {
+						c.waitUntilFinalized()
+					}
+					c.writeTablesAndLog()
+				}
 				target := &mixedCluster{Cluster: startCluster(t, harness.Options{Options: getOptions(t)}), t: t}
 				c.checkRestore(target)
 				killAll(target.GetProcesses())
 				c.reopenWith(c.newBinary)
 				c.writeRows()
-				c.requireClusterVersion(expectedVersion)
-			}
-			checkNewRelease(3)
-			if options.PostgresURL != "" {
-				waitForTableOptions(t, options.PostgresURL)
-			}
-			c.reopenWith(version4Binary)
-			checkNewRelease(3)
-			c.reopenWith(version4Binary)
-			c.waitUntilFinalized()
-			checkNewRelease(4)
-			c.waitUntilFinalized()
-			c.reopenWith(c.newBinary)
-			checkHistory(t, c.Cluster, withFaults)
-		})
-	}
-}
-
-// TestUpgradeOfVersion3WithoutFinalization skips the finalization of the second release, under load.
-func TestUpgradeOfVersion3WithoutFinalization(t *testing.T) {
-	t.Parallel()
-	c := startVersion3Cluster(t, devcluster.Options{})
-	output, err := c.finalize()
-	require.Error(t, err)
-	require.Contains(t, output, "speaks 3 to 3; upgrade one release at a time")
-
-	stop := startWorkload(t, c.Clients, 1)
-	c.swapBinary(getReleaseBinary(t, version4Commit), c.GetProcesses()...)
-	for index := range c.Stores {
-		c.swapBinary(c.newBinary, c.Nodes[index], c.Stores[index])
-		require.NoError(t, harness.WaitForCommits(t.Context(), c.Clients))
-	}
-	putWithTTL := func() (string, error) {
-		return c.runCommand(c.newBinary, "put", "key", "value", "--ttl", "1h", "--endpoint", c.Nodes[0].Address)
-	}
-	stop()
-	checkHistory(t, c.Cluster, withFaults)
-	output, err = putWithTTL()
-	require.Error(t, err)
-	require.Contains(t, output, "a TTL requires cluster version 4, but the cluster has version 3")
-	require.False(t, read(t, c.Clients[0], "key").Items[0].Exists)
-
-	c.waitUntilFinalized()
-	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
-		_, err := putWithTTL()
-		return err
-	}))
-	require.Positive(t, read(t, c.Clients[0], "key").Items[0].ExpireTime)
-}
-
-func TestKnownIssueTTLBeforeFinalizationIsInvalidArgument(t *testing.T) {
-	t.Parallel()
-	c := startVersion3Cluster(t, devcluster.Options{})
-	c.writeRows()
-	c.reopenWith(c.newBinary)
-	db := c.Clients[0].DB
-	var symptom error
-	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
-		_, err := db.Commit(ctx, &txn.Transaction{
-			ID: db.NewID(), Mutations: []txn.Mutation{{Kind: txn.MutationPut, Key: []byte("key"), TTL: time.Hour}},
-		})
-		require.Error(t, err)
-		if errors.Is(err, txn.ErrInvalidArgument) {
-			require.ErrorContains(t, err, "a TTL requires cluster version 4")
-			symptom = err
-		} else if !errors.Is(err, txn.ErrIncompatible) {
-			return err
+				c.waitForClusterVersion(wire.MinVersion)
+				if options.PostgresURL != "" {
+					waitForTableOptions(t, options.PostgresURL)
+				}
+				c.waitUntilFinalized()
+				c.reopenWith(c.newBinary)
+				checkHistory(t, c.Cluster, withFaults)
+			})
 		}
-		return nil
-	}))
-	knownissue.ExpectFailure(t, "suspect-32", symptom)
+	}
+}
+
+func TestProcessesOfEarlyReleasesAreRefused(t *testing.T) {
+	t.Parallel()
+	for commit, versions := range map[string]string{version3Commit: "3 to 3", version4Commit: "3 to 4"} {
+		c := startRelease(t, commit, harness.Options{EmbeddedCount: noEmbeddedNode})
+		output, err := c.finalize()
+		require.Error(t, err)
+		require.Contains(t, output, "speaks "+versions+"; upgrade one release at a time")
+	}
 }

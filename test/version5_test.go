@@ -23,7 +23,7 @@ func TestUpgradeFromVersion5UnderFaults(t *testing.T) {
 	for name, getOptions := range releaseLayouts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startRelease(t, version5Release, harness.Options{Options: getOptions(t)})
+			c := startMixedLayout(t, getOptions(t))
 			catalog := slices.Concat(harness.ProcessFaults, harness.NetworkFaults)
 			if name != "postgres" {
 				catalog = append(catalog, harness.DiskFaults...)
@@ -62,10 +62,10 @@ func TestDataAndBackupsOfVersion5Open(t *testing.T) {
 
 func TestArchivesOfEarlierReleasesContinueAndRestore(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{getPreviousRelease(t), version5Release} {
+	for _, release := range []string{version4Commit, version5Release, getPreviousRelease(t)} {
 		t.Run(release[:7], func(t *testing.T) {
 			t.Parallel()
-			c := startRelease(t, release, harness.Options{})
+			c := startRelease(t, release, harness.Options{EmbeddedCount: noEmbeddedNode})
 			directory := filepath.Join(c.GetDirectory(), "archive")
 			writeAndArchive := func() {
 				c.writeRows()
@@ -78,6 +78,9 @@ func TestArchivesOfEarlierReleasesContinueAndRestore(t *testing.T) {
 			waitForArchivedVersion(t, c.Cluster, directory, 0)
 			writeAndArchive()
 			_, _ = archiver.Process.Kill(), archiver.Wait()
+			if release == version4Commit {
+				c.reopenWith(c.newBinary)
+			}
 			startArchiver(t, c.Cluster, directory, "1h")
 			writeAndArchive()
 

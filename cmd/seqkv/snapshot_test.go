@@ -17,13 +17,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
 	"github.com/seqkv/seqkv/internal/frontend/grpc"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const (
@@ -41,10 +39,6 @@ type pagedDatabase struct {
 	// losesSnapshot expires the long snapshot before the last page. losesVersion also expires its version.
 	losesSnapshot, losesVersion bool
 	createCount, releaseCount   atomic.Int64
-}
-
-func (d *pagedDatabase) GetStatus(context.Context) (*seqkvv1.ClusterStatus, error) {
-	return &seqkvv1.ClusterStatus{ClusterVersion: wire.ClusterVersion4}, nil
 }
 
 func (d *pagedDatabase) CreateSnapshot(context.Context) (txn.SnapshotID, error) {

@@ -91,10 +91,6 @@ func (f *Fetcher) fetchReport(ctx context.Context, address string, prefix []byte
 		return nil, err
 	}
 	defer conn.Close()
-	if conn.Version < wire.ClusterVersion5 {
-		return nil, txn.ErrIncompatible.Withf("store %q has protocol version %d, and top needs version %d",
-			conn.Peer.Name, conn.Version, wire.ClusterVersion5)
-	}
 	report := &seqkvv1.Top{}
 	if err := wire.NewCaller(conn, nil).Call(ctx, store.TypeTop, &seqkvv1.GetTopRequest{Prefix: prefix}, report); err != nil {
 		return nil, err

@@ -35,7 +35,6 @@ func retryLoad[Key, Value any](
 
 // Restore writes the state of p into the new cluster behind log, like the function Restore. It folds
 // the log in two buffers of about foldBytes, so that it writes a key once for many changes.
-// The cluster must have version 4, below which stores ignore Dump.Deletions.
 func (p *Plan) Restore(ctx context.Context, log store.Log, foldBytes int, progressOutput io.Writer) (uint64, error) {
 	head := p.catalog.head
 	source := Summary{Version: head.Version, Time: head.Time, Horizon: p.horizon, ExpiryClockLag: p.expiryClockLag}

@@ -13,7 +13,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const (
@@ -126,10 +125,6 @@ func (r *restorer) addChunk(dump *pb.Dump) error {
 		}
 	}
 	for _, row := range dump.Rows {
-		if row.ExpireTime != 0 && r.state.ClusterVersion < wire.ClusterVersion4 {
-			return txn.ErrIncompatible.Withf("key %.64q has a deadline, which requires cluster version %d, "+
-				"but the cluster has version %d", row.Key, wire.ClusterVersion4, r.state.ClusterVersion)
-		}
 		if err := r.addBytes(r.addRow(row)); err != nil {
 			return err
 		}
@@ -145,10 +140,6 @@ func (r *restorer) addChunk(dump *pb.Dump) error {
 
 // addRow adds row to the next batch, and returns its size there.
 func (r *restorer) addRow(row *pb.Row) int {
-	if r.state.ClusterVersion < wire.ClusterVersion4 {
-		r.next.Rows = append(r.next.Rows, row)
-		return row.SizeVT()
-	}
 	size := len(r.next.PackedRows)
 	if size == 0 {
 		r.next.PackedRows = make([]byte, 0, maxBatchBytes*9/8-r.nextBytes)

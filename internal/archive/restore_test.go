@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv"
-	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -155,9 +154,3 @@ func TestInterruptedRestoreServesNothing(t *testing.T) {
 type readerFunc func([]byte) (int, error)
 
 func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
-
-func TestDeadlinesNeedClusterVersion4(t *testing.T) {
-	r := &restorer{ctx: t.Context(), state: &pb.State{ClusterVersion: wire.ClusterVersion4 - 1}, next: &pb.Dump{}}
-	require.NoError(t, r.addChunk(&pb.Dump{Rows: []*pb.Row{{Key: []byte("key")}}}))
-	require.ErrorIs(t, r.addChunk(&pb.Dump{Rows: []*pb.Row{{Key: []byte("key"), ExpireTime: 1}}}), txn.ErrIncompatible)
-}

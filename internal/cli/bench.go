@@ -184,7 +184,6 @@ check fails.`,
 // addMachineFlags adds the flags that bench and load need on one of several machines.
 func addMachineFlags(flags *pflag.FlagSet, connection *bench.Connection, part *bench.Part) {
 	flags.Var(part, "part", "do only share I of N, with one process per share")
-	addIgnoredFlags(flags, "verdict-host")
 	flags.BoolVar(&connection.ExcludeFromLease, "exclude-from-lease", false,
 		"keep this machine's nodes from becoming the sequencer")
 }

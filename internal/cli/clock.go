@@ -30,7 +30,6 @@ The remaining TTL of every key shrinks by that lag, so first check that the wall
 		}
 		defer source.Close()
 		lag := source.GetExpiryClockLag()
-		// A lag implies cluster version 4, which stores need to decode the update.
 		if lag > 0 {
 			ctx, cancel := context.WithTimeout(command.Context(), advanceClockTimeout)
 			defer cancel()

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/budget"
@@ -57,7 +56,6 @@ func newNodeCommand(app *application) *cobra.Command {
 	flags.StringVar(&listenAddress, "listen", defaultEndpoint, "address of the API")
 	flags.StringVar(&respAddress, "resp-listen", "",
 		"address of the Redis protocol, for client libraries (default off)")
-	addIgnoredFlags(flags, "verdict-listen", "verdict-advertise")
 	flags.Uint32Var(&config.Priority, "priority", 1, "higher is preferred as sequencer; 0 excludes this node")
 	flags.IntVar(&config.MaxProcs, "max-procs", 0, "GOMAXPROCS while neither sequencer nor standby; 0 follows the load")
 	flags.Var((*byteSize)(&budgetBytes), "api-memory", "limit on the calls, replies and events of all clients")
@@ -74,14 +72,6 @@ func newNodeCommand(app *application) *cobra.Command {
 		return app.runNode(command.Context(), config, listenAddress, respAddress, budgetBytes, adminFlags)
 	}
 	return command
-}
-
-// addIgnoredFlags accepts string flags of earlier releases, so that existing command lines keep working.
-func addIgnoredFlags(flags *pflag.FlagSet, names ...string) {
-	for _, name := range names {
-		flags.String(name, "", "has no effect")
-		_ = flags.MarkHidden(name)
-	}
 }
 
 func (app *application) runNode(

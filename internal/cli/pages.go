@@ -7,7 +7,6 @@ import (
 	"log/slog"
 
 	"github.com/seqkv/seqkv"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // scanPages passes visit the pages of one snapshot, with up to limit rows in all, or every row for 0.
@@ -54,10 +53,6 @@ func (s *session) scanPages(
 
 // openSnapshot returns nil if the cluster provides no long snapshot.
 func (s *session) openSnapshot(ctx context.Context) *seqkv.Snapshot {
-	// A node of an earlier release answers an unknown method like an outage, which would be retried for 5 s.
-	if status, err := s.db.GetStatus(ctx); err == nil && status.ClusterVersion < wire.ClusterVersion4 {
-		return nil
-	}
 	// A canceled call would leave a snapshot whose ID nobody has. The call ends within 5 s by itself.
 	snapshot, err := s.db.OpenSnapshot(context.WithoutCancel(ctx))
 	if err != nil && !errors.Is(err, seqkv.ErrIncompatible) {

@@ -16,7 +16,6 @@ import (
 	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/client"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // maxRestoreClockOffset is also the offset above which the status warns of a store's clock.
@@ -33,11 +32,10 @@ func init() { registerCommand(newRestoreCommand) }
 
 // restoreSource is a backup or a state of an archive that has been checked.
 type restoreSource struct {
-	clusterID         string
-	minClusterVersion uint32
-	result            jsonObject
-	description       string
-	restore           func(store.Log) (uint64, error)
+	clusterID   string
+	result      jsonObject
+	description string
+	restore     func(store.Log) (uint64, error)
 }
 
 func newRestoreCommand(app *application) *cobra.Command {
@@ -150,9 +148,6 @@ func restoreInto(command *cobra.Command, target *client.Client, source *restoreS
 	if status.ClusterId == source.clusterID {
 		return 0, errors.New("the data was taken from this cluster; restore requires a new cluster")
 	}
-	if version := target.GetView().GetState().GetClusterVersion(); version < source.minClusterVersion {
-		return 0, fmt.Errorf("the new cluster has version %d, minimum is %d", version, source.minClusterVersion)
-	}
 	log := target.OpenLog()
 	defer log.Close()
 	return source.restore(log)
@@ -169,7 +164,7 @@ func verifyArchive(
 		return nil, fmt.Errorf("%s: %w", location, err)
 	}
 	return &restoreSource{
-		clusterID: plan.ClusterID, minClusterVersion: wire.ClusterVersion4,
+		clusterID: plan.ClusterID,
 		result: jsonObject{
 			"cluster_id": plan.ClusterID, "version": plan.Target.Version,
 			"time": time.UnixMicro(plan.Target.Time).UTC(),

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // IsSequencerSettled reports whether the lease has reached the process that default priorities prefer:
@@ -19,7 +18,7 @@ func (c *Cluster) IsSequencerSettled(status *seqkvv1.ClusterStatus) bool {
 	switch holder := c.FindProcess(status.GetSequencer()); {
 	case status.GetSequencer() == "":
 		return false
-	case hasPriorityFlag || status.ClusterVersion < wire.ClusterVersion4:
+	case hasPriorityFlag:
 		return true
 	case holder == nil || holder.Role != RoleStore:
 		return false

@@ -18,7 +18,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // Defaults of Config.
@@ -84,9 +83,6 @@ func Run(ctx context.Context, stores *client.Client, config Config) (summary Sum
 	status, err := stores.GetStatus(ctx)
 	if err != nil {
 		return summary, err
-	} else if version := status.GetState().GetClusterVersion(); version < wire.ClusterVersion5 {
-		return summary, txn.ErrIncompatible.Withf("erase requires cluster version %d, but the cluster has version %d; "+
-			"run 'seqkv upgrade finalize'", wire.ClusterVersion5, version)
 	}
 	targets, err := openTargets(ctx, status.ClusterId, stores.Now, config)
 	if err != nil {

@@ -9,28 +9,10 @@ import (
 
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // maxExpiryRounds limits the repetitions of a fresh read that finds expired keys.
 const maxExpiryRounds = 8
-
-// checkExpirySupport refuses a deadline while a process may be unable to decode it.
-func (n *Node) checkExpirySupport(transaction *txn.Transaction) error {
-	if !transaction.HasExpiry() {
-		return nil
-	}
-	version := n.store.GetView().GetState().GetClusterVersion()
-	if version < wire.ClusterVersion4 {
-		return txn.ErrInvalidArgument.Withf("a TTL requires cluster version %d, but the cluster has version %d; "+
-			"run 'seqkv upgrade finalize'", wire.ClusterVersion4, version)
-	}
-	if version < wire.ClusterVersion5 && txn.HasExpiringAdd(transaction) {
-		return txn.ErrInvalidArgument.Withf("an add with a TTL requires cluster version %d, but the cluster has "+
-			"version %d", wire.ClusterVersion5, version)
-	}
-	return nil
-}
 
 func hasDeadline(response *txn.ReadResponse) bool {
 	return slices.ContainsFunc(response.Entries, func(item txn.Item) bool { return item.ExpireTime != 0 })

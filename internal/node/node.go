@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"log/slog"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -87,10 +86,6 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	if err := n.store.Start(ctx); err != nil {
 		n.cancel()
 		return nil, err
-	}
-	if version := n.store.GetView().GetState().GetClusterVersion(); version < wire.MinVersion {
-		slog.Warn("commits can take a second longer until every process runs this release; "+
-			"then run 'seqkv upgrade finalize'", "cluster_version", version)
 	}
 	candidate := &pb.Candidate{Origin: n.origin, Name: config.Name, Priority: config.Priority}
 	n.candidacy.SetCandidate(candidate)

@@ -280,8 +280,13 @@ func TestHolderWhoseReadsAllTimeOutHandsOver(t *testing.T) {
 			c.enqueue(0, increment)
 			time.Sleep(leaseDuration / 2)
 		}
-		c.waitUntil(leaseDuration, func() bool { return successor.isHolder() && len(successor.verdicts) > 0 })
-		require.Equal(t, txn.StatusCommitted, successor.verdicts[0].Status())
+		// The successor first asks for the entries that its predecessor has deferred.
+		isOutcome := func(record txn.Record) bool { return record.Status() != txn.StatusDeferred }
+		c.waitUntil(leaseDuration, func() bool {
+			return successor.isHolder() && slices.ContainsFunc(successor.verdicts, isOutcome)
+		})
+		require.Equal(t, txn.StatusCommitted,
+			successor.verdicts[slices.IndexFunc(successor.verdicts, isOutcome)].Status())
 	})
 }
 
@@ -302,7 +307,9 @@ func TestHandoffKeepsTheConflictWindow(t *testing.T) {
 		require.Equal(t, txn.StatusCommitted, second.verdicts[0].Status())
 		outcome, err := second.verdicts[1].Decode()
 		require.NoError(t, err)
-		require.Equal(t, &txn.Conflict{Reason: txn.ConflictKey, Key: counterKey, Version: 1}, outcome.Conflict)
+		require.Equal(t, &txn.Conflict{
+			Reason: txn.ConflictKey, Key: counterKey, Version: 1, WinnerID: first.verdicts[0].ID(),
+		}, outcome.Conflict)
 
 		time.Sleep(time.Second)
 		require.Nil(t, c.getState().Standby, "a member that has shut down must refuse offers")
@@ -326,7 +333,9 @@ func TestColdSuccessorRebuildsTheConflictWindow(t *testing.T) {
 		require.Equal(t, txn.StatusCommitted, second.verdicts[0].Status())
 		outcome, err := second.verdicts[1].Decode()
 		require.NoError(t, err)
-		require.Equal(t, &txn.Conflict{Reason: txn.ConflictKey, Key: counterKey, Version: 2}, outcome.Conflict)
+		require.Equal(t, &txn.Conflict{
+			Reason: txn.ConflictKey, Key: counterKey, Version: 2, WinnerID: first.verdicts[1].ID(),
+		}, outcome.Conflict)
 	})
 }
 
@@ -344,7 +353,6 @@ func TestHigherPriorityTakesOverOnceReady(t *testing.T) {
 func TestNodeThatWasSlowIsTheLastChoiceOfStandby(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 1)
-		c.change(func() { c.store.State.ClusterVersion = wire.ClusterVersion4 })
 		slow, standby, spare := c.startNode(1), c.startNode(1), c.addNode(1)
 		c.change(func() {
 			// The latest registration gets the first offer.
@@ -363,7 +371,6 @@ func TestPreferredNodeWhoseBatchesAreLostDoesNotWinTheLeaseBack(t *testing.T) {
 	for _, otherCount := range []int{1, 2} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startCluster(t, 1)
-			c.change(func() { c.store.State.ClusterVersion = wire.ClusterVersion4 })
 			preferred := c.startNode(5)
 			for range otherCount {
 				c.addNode(1)

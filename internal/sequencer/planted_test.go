@@ -58,8 +58,6 @@ var plantedBugs = []plantedBug{
 	{"no duplicate check against withheld conflicts", "resolver", "resolver/resolver.go",
 		"b.outcomes = append(b.outcomes, record)",
 		"if status != txn.StatusConflict { b.outcomes = append(b.outcomes, record) }"},
-	{"deferral below cluster version 4", "resolver", "resolver/retries.go",
-		"return r.canRequestResend() &&", "return"},
 	{"key expires early", "resolver", "resolver/expiry.go", "r.expireIfUnchanged(d)\n\t\t} else {",
 		"r.expireIfDue(hashKey(d.key), d.key, d.expireTime)\n\t\t} else {"},
 	{"no check while deadlines are not loaded", "resolver", "resolver/expiry.go", "q.cursorTime <= now || ", ""},

@@ -9,7 +9,6 @@ import (
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/internal/simulation/network"
-	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/faultplan"
 )
 
@@ -169,7 +168,6 @@ var crashWhileStoreIsGone = Fault{
 
 // restartWhileStoreIsGone requires that a second store comes back by itself, also from an old disk.
 func restartWhileStoreIsGone(c *Cluster, gone *Machine) func() {
-	hasDemotion := c.getStatus().ClusterVersion >= wire.ClusterVersion4
 	restarted := c.pickOtherStore(gone)
 	image := restarted.disk.SaveImage()
 	c.cutPower(gone)
@@ -185,9 +183,7 @@ func restartWhileStoreIsGone(c *Cluster, gone *Machine) func() {
 		restarted.disk.RestoreImage(image)
 	}
 	c.start(restarted)
-	if hasDemotion {
-		c.waitForCommits()
-	}
+	c.waitForCommits()
 	return nil
 }
 

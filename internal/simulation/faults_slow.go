@@ -9,7 +9,6 @@ import (
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/simulation/network"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/faultplan"
 )
 
@@ -100,7 +99,7 @@ func newSlowRoleFault(
 			c.trace.Logf("%s is slow", target.name)
 			heal := c.delayMachine(target)
 			time.Sleep(roleMoveTimeout)
-			if !c.isFirstFault(name) || status.ClusterVersion < wire.ClusterVersion4 {
+			if !c.isFirstFault(name) {
 				return heal
 			}
 			if status = c.getRoles(); getHolder(status) == holder {

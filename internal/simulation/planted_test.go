@@ -101,8 +101,9 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "no-demotion", directory: "internal/store",
-		original: "if !r.isDemotionEnabled || member.Id", replacement: "if true || member.Id",
-		layout: "three", faults: "restart-while-store-is-gone", expected: `progress: expected that \S+ commits`,
+		original:    "canDemote(member *logpb.Member) bool {\n\tif member.Id",
+		replacement: "canDemote(member *logpb.Member) bool {\n\tif true || member.Id",
+		layout:      "three", faults: "restart-while-store-is-gone", expected: `progress: expected that \S+ commits`,
 	},
 	{
 		name: "leader-demotes-alone", directory: "internal/store",

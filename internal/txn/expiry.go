@@ -3,7 +3,6 @@ package txn
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 )
 
@@ -23,11 +22,6 @@ func (t *Transaction) HasExpiry() bool {
 // NewExpiringAdd returns an add that also replaces the deadline of key. It requires cluster version 5.
 func NewExpiringAdd(key []byte, delta int64, ttl time.Duration) Mutation {
 	return Mutation{Kind: MutationAdd, Key: key, Delta: delta, TTL: ttl, isExpiringAdd: true}
-}
-
-// HasExpiringAdd reports whether t has a mutation from NewExpiringAdd.
-func HasExpiringAdd(t *Transaction) bool {
-	return slices.ContainsFunc(t.Mutations, func(m Mutation) bool { return m.isExpiringAdd })
 }
 
 // ValidateTTL checks a TTL that the caller has given in field.

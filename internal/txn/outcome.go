@@ -72,12 +72,9 @@ type Conflict struct {
 	Range Range
 	// Version is the commit that overwrote Key or wrote into Range.
 	Version uint64
-	// WinnerID is the ID of that commit. It is zero before cluster version WinnerIDVersion.
+	// WinnerID is the ID of that commit. It is zero in outcomes that were stored below cluster version 2.
 	WinnerID ID
 }
-
-// WinnerIDVersion is the cluster version from which conflicts are stored with a WinnerID.
-const WinnerIDVersion = 2
 
 // FailureReason says why a condition or an add failed.
 type FailureReason uint8

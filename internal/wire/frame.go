@@ -15,17 +15,13 @@ import (
 
 // The range of protocol versions that this release speaks.
 const (
-	MinVersion = 4
-	MaxVersion = 5
+	MinVersion = 5
+	MaxVersion = 6
 )
 
-// ClusterVersion4 is the pb.State.ClusterVersion from which no process of protocol version 3 can be
-// in the cluster. Below it, only what such a process reads may be stored: it cannot connect to this
-// release, but it can still replicate from the previous one.
-const ClusterVersion4 = 4
-
-// ClusterVersion5 is the same for processes of protocol version 4, and also limits what may be sent.
-const ClusterVersion5 = 5
+// ClusterVersion6 is the pb.State.ClusterVersion from which no process of protocol version 5 can be in the cluster.
+// Below it, only what such a process reads may be stored.
+const ClusterVersion6 = 6
 
 // Type identifies the body of a frame.
 type Type uint8

@@ -86,9 +86,6 @@ func (c *connection) executeAttempt(e *execution) error {
 	s.addChecks(transaction)
 	outcome, err := c.commitAndResolve(transaction)
 	switch {
-	case errors.Is(err, txn.ErrInvalidArgument) && txn.HasExpiringAdd(transaction):
-		// Below cluster version 5, the next attempt reads the counter and puts it with the TTL.
-		e.readsIncrements = true
 	case err != nil:
 		return err
 	case outcome.Status == txn.StatusCommitted:

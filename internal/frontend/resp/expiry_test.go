@@ -122,8 +122,7 @@ func TestOnlyTheOwnerRenewsAndReleasesALock(t *testing.T) {
 // readCounter counts reads. With refusesExpiringAdds, it is a node below cluster version 5.
 type readCounter struct {
 	frontend.Database
-	readCount           atomic.Int64
-	refusesExpiringAdds bool
+	readCount atomic.Int64
 }
 
 func (d *readCounter) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
@@ -131,36 +130,27 @@ func (d *readCounter) Read(ctx context.Context, request txn.ReadRequest) (*txn.R
 	return d.Database.Read(ctx, request)
 }
 
-func (d *readCounter) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
-	if d.refusesExpiringAdds && txn.HasExpiringAdd(transaction) {
-		return nil, txn.ErrInvalidArgument
-	}
-	return d.Database.Commit(ctx, transaction)
-}
-
 func TestIncrementWithExpireReadsNothing(t *testing.T) {
 	const clientCount, roundCount = 4, 10
 	db := seqkvtest.StartCluster(t).DB
-	for _, isOldCluster := range []bool{false, true} {
-		database := &readCounter{Database: db, refusesExpiringAdds: isOldCluster}
-		address := startServer(t, security.Policy{}, database).address
-		var group sync.WaitGroup
-		for range clientCount {
-			client := connect(t, address)
-			group.Go(func() {
-				for range roundCount {
-					assert.Regexp(t, `^\*2 :\d+ :1$`, client.callPipeline("MULTI", "INCR n", "EXPIRE n 10000", "EXEC")[3])
-				}
-			})
-		}
-		group.Wait()
-		require.Equal(t, isOldCluster, database.readCount.Load() > 0)
+	database := &readCounter{Database: db}
+	address := startServer(t, security.Policy{}, database).address
+	var group sync.WaitGroup
+	for range clientCount {
 		client := connect(t, address)
-		require.Equal(t, fmt.Sprint("$", clientCount*roundCount), client.call("GET n"))
-		require.Equal(t, ":10000", roundTTLs(client.call("TTL n")))
-		client.callPipeline("MULTI", "INCR n", "PEXPIRE n 20", "EXEC")
-		require.Eventually(t, func() bool { return client.call("EXISTS n") == ":0" }, testTimeout, time.Millisecond)
+		group.Go(func() {
+			for range roundCount {
+				assert.Regexp(t, `^\*2 :\d+ :1$`, client.callPipeline("MULTI", "INCR n", "EXPIRE n 10000", "EXEC")[3])
+			}
+		})
 	}
+	group.Wait()
+	require.Zero(t, database.readCount.Load())
+	client := connect(t, address)
+	require.Equal(t, fmt.Sprint("$", clientCount*roundCount), client.call("GET n"))
+	require.Equal(t, ":10000", roundTTLs(client.call("TTL n")))
+	client.callPipeline("MULTI", "INCR n", "PEXPIRE n 20", "EXEC")
+	require.Eventually(t, func() bool { return client.call("EXISTS n") == ":0" }, testTimeout, time.Millisecond)
 }
 
 func TestNativeCommandsCarryDeadlines(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // The holder and the standby each write the delay of their lease updates into their slot. Both go through the
@@ -24,14 +23,10 @@ func (m *Machine) getInstant() time.Time { return m.config.Start.Add(m.now.Monot
 
 // getReportedDelay returns pb.Update.Latency.
 func (m *Machine) getReportedDelay() int64 {
-	switch {
-	case m.state.ClusterVersion < wire.ClusterVersion4:
-		return 0
-	case m.phase == PhaseStandby && m.config.Handover.Backoff.IsActive(m.getInstant()):
+	if m.phase == PhaseStandby && m.config.Handover.Backoff.IsActive(m.getInstant()) {
 		return health.BackoffDelay.Microseconds()
-	default:
-		return m.updateMeter.GetDelay().Microseconds()
 	}
+	return m.updateMeter.GetDelay().Microseconds()
 }
 
 // getDelay accepts nil.

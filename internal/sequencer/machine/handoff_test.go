@@ -9,7 +9,6 @@ import (
 	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/timing"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 func newSlot(priority uint32, latency time.Duration) *pb.Slot {
@@ -26,7 +25,7 @@ func newMachineWithSlots(holder, standby *pb.Slot) *Machine {
 	return &Machine{
 		config: Config{Candidate: holder.Candidate, Handover: &health.Handover{}}, phase: PhaseHolding,
 		environment: phaseIgnorer{},
-		lease:       lease{state: &pb.State{Holder: holder, Standby: standby, ClusterVersion: wire.ClusterVersion4}},
+		lease:       lease{state: &pb.State{Holder: holder, Standby: standby}},
 	}
 }
 

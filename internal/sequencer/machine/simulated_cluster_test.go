@@ -76,6 +76,7 @@ type simulation struct {
 	retryingClients map[txn.ID]*retryingClient
 
 	entryCount, verdictCount int
+	resendRequestIDs         []txn.ID
 	maxQueueWait             time.Duration
 }
 

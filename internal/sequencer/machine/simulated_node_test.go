@@ -244,8 +244,13 @@ func (s *session) Publish(verdicts []store.Verdict) {
 	for _, verdict := range verdicts {
 		s.fail(s.store.CheckVerdict(verdict.Record))
 		s.pushVerdict(verdict.Record.ID(), verdict.Record.Status())
+		// A successor repeats the requests to resend, so they are not counted.
+		if verdict.Record.Status() == txn.StatusDeferred {
+			s.resendRequestIDs = append(s.resendRequestIDs, verdict.Record.ID())
+		} else {
+			s.verdictCount++
+		}
 	}
-	s.verdictCount += len(verdicts)
 }
 
 func (s *session) ReportPhase(phase machine.Phase, _ uint64, cause error) {

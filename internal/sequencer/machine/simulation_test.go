@@ -3,6 +3,7 @@ package machine_test
 import (
 	"fmt"
 	"hash/fnv"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,7 +55,7 @@ func (s *simulation) injectFault() {
 func runWithFaults(seed uint64, hasDeadlines bool) (*simulation, error) {
 	s := newSimulation(seed)
 	s.hasDeadlines = hasDeadlines
-	s.store.State.ClusterVersion = uint32(seed%2) * wire.MaxVersion
+	s.store.State.ClusterVersion = wire.MinVersion + uint32(seed%2)
 	s.faultPercent = s.random.IntN(4)
 	s.repeat(2*time.Second, faultDuration, s.injectFault)
 	s.startLoad(faultDuration)
@@ -122,7 +123,12 @@ func TestSimulationWithPlannedRestarts(t *testing.T) {
 		}
 		s.runUntil(s.now + time.Second)
 		coverage := s.store.Coverage
-		if s.verdictCount != s.entryCount || s.maxQueueWait >= plannedStallLimit ||
+		for id := range s.store.ListDeferredIDs() {
+			if !slices.Contains(s.resendRequestIDs, id) {
+				s.fail(fmt.Errorf("deferred transaction %s got no request to resend", id))
+			}
+		}
+		if s.verdictCount+coverage["deferred"] != s.entryCount || s.maxQueueWait >= plannedStallLimit ||
 			coverage["fenced batch"]+coverage["cold takeover"] > 0 {
 			s.fail(fmt.Errorf("%d verdicts for %d entries, longest queue wait %s, cases %v", s.verdictCount,
 				s.entryCount, s.maxQueueWait, coverage))

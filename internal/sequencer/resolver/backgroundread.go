@@ -145,9 +145,6 @@ func (r *Resolver) loadUnplannedOperands(b *Batch) {
 // DeferLargeEntries moves the missing keys of the large entries of b, which has no outstanding read, to background
 // reads. An entry that has waited for txn.MaxQueueWait since its first enqueue is aborted instead.
 func (r *Resolver) DeferLargeEntries(b *Batch) {
-	if !r.canRequestResend() {
-		return
-	}
 	r.loadUnplannedOperands(b)
 	for index := range b.operands {
 		o := &b.operands[index]

@@ -66,7 +66,7 @@ func (b *Batch) planOutcomeRead() {
 
 // abandonOutcomeRead follows a failure of the outcome read of b. It does nothing if no node would resend on request.
 func (r *Resolver) abandonOutcomeRead(b *Batch) {
-	if b.needsOutcomeRead() && r.canRequestResend() {
+	if b.needsOutcomeRead() {
 		b.unreadableIDs, b.unknownIDs = slices.Concat(b.unreadableIDs, b.unknownIDs), nil
 		slices.SortFunc(b.unreadableIDs, bytes.Compare)
 	}

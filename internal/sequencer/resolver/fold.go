@@ -29,7 +29,7 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 	r.window.searchSteps = max(r.window.searchSteps, r.limits.SearchSteps/r.limits.BatchEntries)
 	if r.window.findConflict(t, readHashes, outcome.Conflict) {
 		outcome.Status = txn.StatusConflict
-		if conflict := outcome.Conflict; conflict.Version != 0 && r.clusterVersion >= txn.WinnerIDVersion {
+		if conflict := outcome.Conflict; conflict.Version != 0 {
 			conflict.WinnerID = *r.window.getWinnerID(conflict.Version)
 		}
 		return

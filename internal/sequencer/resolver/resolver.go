@@ -16,7 +16,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // Limits bounds the batches and the memory of a Resolver. Fields in bits are base-2 logarithms.
@@ -206,7 +205,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 		Horizon: r.horizon,
 		Results: make([]byte, 0, len(b.items)*2),
 	}
-	if now.Lag != 0 && r.clusterVersion >= wire.ClusterVersion5 {
+	if now.Lag != 0 {
 		write.CommitTime = write.Time + now.Lag
 	}
 	r.write = write
@@ -255,7 +254,7 @@ func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch, clusterTime int64
 		record = txn.NewDeferredRecord(id)
 	}
 	if record != nil {
-		if record.Status() != txn.StatusDeferred || (r.canRequestResend() && !r.withholdResendRequest(b, it)) {
+		if record.Status() != txn.StatusDeferred || !r.withholdResendRequest(b, it) {
 			b.Verdicts = append(b.Verdicts, store.Verdict{Origin: it.entry.Origin(), Record: record})
 		}
 		return store.StatusSkipped

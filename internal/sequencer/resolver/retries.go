@@ -6,7 +6,6 @@ import (
 	"github.com/seqkv/seqkv/internal/sequencer/reservation"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // maxReplayedSkips is the number of skipped entries that a standby remembers. It must cover those that a long
@@ -29,12 +28,9 @@ func (r *Resolver) findReservation(it *item) {
 	r.reservation = r.reservations.Find(r.attempt, r.now)
 }
 
-// canRequestResend reports whether every node knows the verdict that asks for a resend.
-func (r *Resolver) canRequestResend() bool { return r.clusterVersion >= wire.ClusterVersion4 }
-
 // deferAttempt reports whether r.attempt, which would commit, is deferred.
 func (r *Resolver) deferAttempt() bool {
-	return r.canRequestResend() && r.reservations.Defer(r.reservation, r.attempt, r.now)
+	return r.reservations.Defer(r.reservation, r.attempt, r.now)
 }
 
 // rememberDeferral spares the resend of id an outcome lookup, for which its whole batch would wait.
@@ -87,7 +83,7 @@ func (r *Resolver) rememberSkip(it *item, now time.Duration) {
 func (r *Resolver) TakeResendRequests() (verdicts []store.Verdict) {
 	for _, skip := range r.replayedSkips {
 		// MaxDelay covers the commit of the batch that would have carried the request.
-		if r.canRequestResend() && r.now-skip.time <= txn.MaxQueueWait+reservation.MaxDelay {
+		if r.now-skip.time <= txn.MaxQueueWait+reservation.MaxDelay {
 			verdicts = append(verdicts, store.Verdict{Origin: skip.origin, Record: txn.NewDeferredRecord(skip.id)})
 		}
 	}

@@ -8,12 +8,10 @@ import (
 
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 func TestResendOfDeferredEntryNeedsNoPrefetchAndCommitsOnce(t *testing.T) {
 	r := newResolver(t, resolver.DefaultLimits)
-	r.SetClusterVersion(wire.ClusterVersion4)
 	put := txn.Transaction{Mutations: []txn.Mutation{{Kind: txn.MutationPut, Key: []byte("0")}}}
 	resolveEntries(t, r, encode(put))
 	resolveEntries(t, r, encode(put))

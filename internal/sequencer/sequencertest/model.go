@@ -24,11 +24,8 @@ type model struct {
 	rows map[string]row
 	// writtenRanges[v-1] has the keys that version v wrote.
 	writtenRanges [][]txn.Range
-	// winnerIDs[v-1] is the ID of version v. Conflicts have it if namesWinners is set.
-	winnerIDs    []txn.ID
-	namesWinners bool
-	// datesByClusterTime says that commit times are cluster time, and not the expiry clock.
-	datesByClusterTime bool
+	// winnerIDs[v-1] is the ID of version v.
+	winnerIDs []txn.ID
 	// hasUsedDeadlines says that a key has had a deadline.
 	hasUsedDeadlines bool
 }
@@ -98,9 +95,7 @@ func (m *model) execute(t *txn.Transaction, expiryClock int64, actual *txn.Outco
 			if named.Version > t.ReadVersion && named.Version <= m.getVersion() &&
 				m.hasWritten(named.Version, keyRange) {
 				conflict.Version = named.Version
-				if m.namesWinners {
-					conflict.WinnerID = m.winnerIDs[named.Version-1]
-				}
+				conflict.WinnerID = m.winnerIDs[named.Version-1]
 			}
 		}
 		outcome.Conflict = conflict
@@ -211,9 +206,7 @@ func (m *model) check(entry txn.Entry, isAborted bool, batch *pb.Batch, record t
 	}
 	if expected.Status == txn.StatusCommitted {
 		expected.CommitTime = batch.Time
-		if m.datesByClusterTime {
-			expected.CommitTime += batch.CommitClock.GetLag()
-		}
+		expected.CommitTime += batch.CommitClock.GetLag()
 	}
 	if expected.ID != actual.ID || expected.Status != actual.Status || expected.Version != actual.Version ||
 		expected.CommitTime != actual.CommitTime ||

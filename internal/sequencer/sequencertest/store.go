@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 type queuedEntry struct {
@@ -215,14 +215,12 @@ func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []t
 		s.Coverage["outcome during expiry backlog"]++
 	}
 	results := txn.NewReader(batch.Results)
-	s.model.namesWinners = s.State.ClusterVersion >= txn.WinnerIDVersion
-	s.model.datesByClusterTime = s.State.ClusterVersion >= wire.ClusterVersion5
 	for _, element := range queued {
 		id := element.entry.ID()
 		status, _ := store.ReadResult(&results)
 		_, isResend := s.outcomes[id]
 		isExpired := id.Time() < max(batch.Horizon, s.State.RestoreTime)
-		mayDefer := s.State.ClusterVersion >= wire.ClusterVersion4 && (!element.entry.IsQuery() || s.failedIDs[id])
+		mayDefer := !element.entry.IsQuery() || s.failedIDs[id]
 		queueWait := time.Duration(store.GetClusterTime(batch)-element.time) * time.Microsecond
 		mayTimeOut := s.PrefetchTimeout != 0 && queueWait >= s.PrefetchTimeout
 		firstEnqueueTime := min(element.time, cmp.Or(s.deferralTimes[id], element.time))
@@ -291,10 +289,13 @@ func (s *Store) FailRead(request *pb.ReadRequest, err error) *pb.ReadResult {
 // GetOutcome returns the outcome of id, or nil.
 func (s *Store) GetOutcome(id txn.ID) txn.Record { return s.outcomes[id].record }
 
+// ListDeferredIDs returns the ID of each entry that a batch has deferred.
+func (s *Store) ListDeferredIDs() iter.Seq[txn.ID] { return maps.Keys(s.deferralTimes) }
+
 // CheckVerdict returns an error unless record is the durable answer for its ID, or a request to
-// resend that every node understands.
+// resend.
 func (s *Store) CheckVerdict(record txn.Record) error {
-	if record.Status() == txn.StatusDeferred && s.State.ClusterVersion >= wire.ClusterVersion4 {
+	if record.Status() == txn.StatusDeferred {
 		return nil
 	}
 	id := record.ID()

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/codec"
+	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -13,7 +15,7 @@ import (
 // identityKeeper keeps the identity file of a Backend current. It belongs to runPlacement.
 type identityKeeper struct {
 	*Backend
-	// hasSeenOldVersion says that the cluster had a version below 5 while this process ran.
+	// hasSeenOldVersion says that the cluster had a version below wire.MinVersion while this process ran.
 	hasSeenOldVersion bool
 }
 
@@ -29,14 +31,9 @@ func (k *identityKeeper) adoptTopology() (isConfirmed bool, err error) {
 		return false, nil
 	}
 	isNew, lacksIdentity := offered.Version > k.cluster.GetTopology().GetVersion(), k.directory.LacksIdentity()
-	if state := k.cluster.GetState(); state != nil && state.ClusterVersion < wire.ClusterVersion5 {
-		k.hasSeenOldVersion = true
-	}
-	isFinalized := k.hasSeenOldVersion && k.cluster.GetState().GetClusterVersion() >= wire.ClusterVersion5
-	mustFence := !k.directory.IsFenced() &&
-		(isFinalized || slices.ContainsFunc(offered.Partitions, (*clusterpb.Partition).GetIsClosed))
-	if (lacksIdentity && isConfirmed) || (!lacksIdentity && (isNew || mustFence)) {
-		if err := k.directory.WriteIdentity(offered, mustFence); err != nil {
+	format := k.getMinFormat(offered)
+	if (lacksIdentity && isConfirmed) || (!lacksIdentity && (isNew || format > k.directory.GetIdentityFormat())) {
+		if err := k.directory.WriteIdentity(offered, format); err != nil {
 			return false, err
 		}
 	}
@@ -45,6 +42,22 @@ func (k *identityKeeper) adoptTopology() (isConfirmed bool, err error) {
 		slog.Info("adopted topology", "cluster_id", offered.ClusterId, "version", offered.Version)
 	}
 	return isConfirmed, nil
+}
+
+// getMinFormat returns the lowest format version of the identity file that every release refuses which could not open
+// the data.
+func (k *identityKeeper) getMinFormat(layout *clusterpb.Topology) byte {
+	state := k.cluster.GetState()
+	k.hasSeenOldVersion = k.hasSeenOldVersion || (state != nil && state.ClusterVersion < wire.MinVersion)
+	switch {
+	case state.GetClusterVersion() >= wire.ClusterVersion6:
+		return datadir.IdentityFormat3
+	case (k.hasSeenOldVersion && state.GetClusterVersion() >= wire.MinVersion) ||
+		slices.ContainsFunc(layout.Partitions, (*clusterpb.Partition).GetIsClosed):
+		return datadir.IdentityFormat2
+	default:
+		return codec.FormatVersion
+	}
 }
 
 // isTopologyConfirmed reports whether the offered topology is at least the one that was committed when this process

@@ -14,15 +14,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
-
-// setClusterVersion does for the running processes what their servers would.
-func (c *testCluster) setClusterVersion(version uint32) {
-	for _, process := range c.getRunning() {
-		process.config.Endpoint.SetClusterVersion(version)
-	}
-}
 
 // readLog returns the records of partition 0 on its leader.
 func (c *testCluster) readLog() []consensus.Entry {
@@ -53,19 +45,16 @@ func (c *testCluster) restartProcesses() {
 	c.waitUntilSettled(1)
 }
 
-func TestEntriesAreCompressedFromClusterVersion4(t *testing.T) {
+func TestEntriesAreCompressed(t *testing.T) {
 	c := startCluster(t, defaultLayout)
 	w := c.startWorkload()
 	document := strings.Repeat(`{"type":"sword","level":12},`, 1000)
-	for _, version := range []uint32{3, wire.ClusterVersion4} {
-		c.setClusterVersion(version)
-		before := c.measureLog()
-		for range c.processes {
-			w.Apply(w.NewWinner(storetest.Put(w.newKey(), document)))
-		}
-		growth := c.measureLog() - before
-		require.Equal(t, version == wire.ClusterVersion4, growth < len(document), "log grew by %d bytes", growth)
+	before := c.measureLog()
+	for range c.processes {
+		w.Apply(w.NewWinner(storetest.Put(w.newKey(), document)))
 	}
+	growth := c.measureLog() - before
+	require.Less(t, growth, len(document))
 	c.restartProcesses()
 	w.checkAll()
 }
@@ -81,19 +70,16 @@ func (w *workload) newLargeWinner() *storetest.Decision {
 	return w.NewWinner(mutations...)
 }
 
-func TestLargeEntriesAreFragmentedFromClusterVersion4(t *testing.T) {
+func TestLargeEntriesAreFragmented(t *testing.T) {
 	c := startCluster(t, defaultLayout)
 	w := c.startWorkload()
-	for _, version := range []uint32{3, wire.ClusterVersion4} {
-		c.setClusterVersion(version)
-		start := len(c.readLog())
-		w.Apply(w.newLargeWinner(), w.NewWinner(storetest.Put("small", "value")), w.newLargeWinner(),
-			w.newLargeWinner())
-		hasLargeRecord := slices.ContainsFunc(c.readLog()[start:], func(entry consensus.Entry) bool {
-			return len(entry.Data) > lane.MaxMediumBytes
-		})
-		require.Equal(t, version < wire.ClusterVersion4, hasLargeRecord)
-	}
+	start := len(c.readLog())
+	w.Apply(w.newLargeWinner(), w.NewWinner(storetest.Put("small", "value")), w.newLargeWinner(),
+		w.newLargeWinner())
+	hasLargeRecord := slices.ContainsFunc(c.readLog()[start:], func(entry consensus.Entry) bool {
+		return len(entry.Data) > lane.MaxMediumBytes
+	})
+	require.False(t, hasLargeRecord)
 	c.restartProcesses()
 	w.Backends = c.getBackends()
 	w.CheckContent()
@@ -102,7 +88,6 @@ func TestLargeEntriesAreFragmentedFromClusterVersion4(t *testing.T) {
 // No batch decides the first two entries, so the third waits for the timeout of one of them.
 func TestLargeEntryWaitsForEarlierOnesToBeApplied(t *testing.T) {
 	c := startCluster(t, defaultLayout)
-	c.setClusterVersion(wire.ClusterVersion4)
 	w := c.startWorkload()
 	start := time.Now()
 	w.Enqueue(w.newLargeWinner(), w.newLargeWinner(), w.newLargeWinner())

@@ -7,29 +7,16 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // anyPartition has no leader, so its route starts at the store of the primary link.
 const anyPartition = store.MaxPartitions
-
-// checkFeedVersion returns an error while a store process may lack the change feed.
-func (c *Client) checkFeedVersion() error {
-	if version := c.GetView().GetState().GetClusterVersion(); version < wire.ClusterVersion4 {
-		return txn.ErrIncompatible.Withf("the change feed requires cluster version %d, but the cluster has "+
-			"version %d; run 'seqkv upgrade finalize'", wire.ClusterVersion4, version)
-	}
-	return nil
-}
 
 // FollowChanges emits every batch after afterSequence exactly once, in order, until ctx ends or emit
 // fails. It resumes by itself on another store process. A slow emit delays only this stream. It returns
 // txn.ErrHistoryTruncated if the next batch is gone or belongs to a restore. emit may retain its argument.
 // A node certificate does not allow it.
 func (c *Client) FollowChanges(ctx context.Context, afterSequence uint64, emit func(*pb.ChangeBatch) error) error {
-	if err := c.checkFeedVersion(); err != nil {
-		return err
-	}
 	log := c.OpenLog()
 	defer log.Close()
 	request := &pb.FollowRequest{AfterSequence: afterSequence}

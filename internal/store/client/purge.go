@@ -23,8 +23,6 @@ func (c *Client) DialStore(ctx context.Context, address string) (*wire.Caller, e
 
 // ReportArchiverProgress sends pb.ArchiverProgress on the primary link. It does not block.
 func (c *Client) ReportArchiverProgress(archiveID string, sequence uint64) {
-	if c.GetView().GetState().GetClusterVersion() >= wire.ClusterVersion5 {
-		c.primary.Load().Send(wire.Frame{Type: store.TypeArchiverProgress},
-			&pb.ArchiverProgress{Sequence: sequence, ArchiveId: archiveID})
-	}
+	c.primary.Load().Send(wire.Frame{Type: store.TypeArchiverProgress},
+		&pb.ArchiverProgress{Sequence: sequence, ArchiveId: archiveID})
 }

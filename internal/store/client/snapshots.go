@@ -6,18 +6,12 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/timing"
-	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // ManageSnapshot sends request on the primary link, and again after failures, for at most timing.CallTimeout.
 // A snapshot whose reply is lost expires by itself.
 func (c *Client) ManageSnapshot(ctx context.Context, request *pb.SnapshotRequest) (*pb.SnapshotResult, error) {
-	if version := c.GetView().GetState().GetClusterVersion(); version < wire.ClusterVersion4 {
-		return nil, txn.ErrIncompatible.Withf("long snapshots need cluster version %d, and the cluster has version %d",
-			wire.ClusterVersion4, version)
-	}
 	callContext, cancel := context.WithTimeout(ctx, timing.CallTimeout)
 	defer cancel()
 	for {

@@ -33,9 +33,6 @@ func (c *Client) Watch(ctx context.Context, request txn.WatchRequest) (txn.Watch
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkFeedVersion(); err != nil {
-		return nil, err
-	}
 	head, err := c.Read(ctx, &pb.ReadRequest{})
 	switch {
 	case err != nil:

@@ -50,7 +50,7 @@ func (s *Server) measureQueues(ctx context.Context) {
 // writeQueueReport buffers the report if the node does not have it. It then shares the packet of the next answer.
 func (s *session) writeQueueReport() {
 	report := s.server.queueReport.Load()
-	if report != s.queueReport && s.origin != 0 && s.conn.Version >= wire.ClusterVersion5 {
+	if report != s.queueReport && s.origin != 0 {
 		s.queueReport = report
 		s.conn.Write(wire.Frame{Type: store.TypeQueueDelays, Body: report.body}, nil)
 	}

@@ -92,6 +92,7 @@ func (s *Server) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { s.backend.Watch(ctx, func(view *pb.View) { s.observeView(ctx, view) }) })
 	tasks.Go(func() { s.watchBarrier(ctx) })
+	tasks.Go(func() { s.raiseClusterVersion(ctx) })
 	tasks.Go(func() { s.measureQueues(ctx) })
 	tasks.Go(func() { s.hub.Run(ctx) })
 	tasks.Go(func() { s.activity.Run(ctx) })

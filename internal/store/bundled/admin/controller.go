@@ -236,9 +236,6 @@ func (c *Controller) ServeChange(ctx context.Context, conn *wire.Conn, frame wir
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	if request.IsManual != nil && !c.isVersion4() {
-		return txn.ErrInvalidArgument.Withf("placement is always manual before cluster version 4")
-	}
 	var added []*clusterpb.Process
 	for _, address := range request.AddAddresses {
 		process, err := c.awaitJoiner(ctx, address)
@@ -248,20 +245,12 @@ func (c *Controller) ServeChange(ctx context.Context, conn *wire.Conn, frame wir
 		if err := c.checkDiskSpace(ctx, address); err != nil {
 			return err
 		}
-		if !c.isVersion4() {
-			process.Zone = ""
-		}
 		added = append(added, process)
 	}
 	for {
 		next := c.config.Cluster.GetOfferedTopology().CloneVT()
 		if next == nil {
 			return membership.ErrNotInitialized
-		}
-		if count := int(request.PartitionCount); count > 0 && count < topology.CountOpenPartitions(next) &&
-			!c.canClosePartitions() {
-			return txn.ErrInvalidArgument.Withf("the number of queue partitions cannot be lowered before cluster " +
-				"version 5; run 'seqkv upgrade finalize'")
 		}
 		if err := planChange(next, added, &request, c.config.Cluster.GetView()); err != nil {
 			return err

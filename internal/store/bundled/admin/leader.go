@@ -10,7 +10,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 type versionSample struct {
@@ -56,17 +55,15 @@ func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *
 	for now.Sub(l.versions[1].time) > txn.SnapshotAge {
 		l.versions = l.versions[1:]
 	}
-	if l.isVersion4() {
-		topology.UpdateZones(next, view.Reports)
-		topology.AssignReadGroups(next)
-	}
+	topology.UpdateZones(next, view.Reports)
+	topology.AssignReadGroups(next)
 	topology.PlanProgress(next, view.Reports, view.LastReports, l.versions[0].version)
 	// view.Lost excludes pauses of this process, and lastSeen excludes the time before it became the leader.
 	isLost := func(name string) bool {
 		return slices.Contains(view.Lost, name) && now.Sub(l.lastSeen[name]) > l.config.RebuildDelay
 	}
-	if l.canClosePartitions() {
-		l.replacer.ReplaceLostPartitions(next, view.Reports, l.config.Cluster.GetState(), isLost)
+	if state := l.config.Cluster.GetState(); state != nil {
+		l.replacer.ReplaceLostPartitions(next, view.Reports, state, isLost)
 	}
 	topology.AssignMembers(next, view.GetAvailability().CanTakeOver, isLost, l.planner.GetSizes())
 	l.reassignBlockedCopies(next, view, now)
@@ -75,7 +72,7 @@ func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *
 	}
 	if now.Sub(l.lastSizing) >= l.config.BalanceInterval {
 		l.lastSizing = now
-		l.queueSizer.PlanRound(next, view.Reports, now, l.canClosePartitions())
+		l.queueSizer.PlanRound(next, view.Reports, now)
 	}
 	select {
 	case usages := <-l.usages:
@@ -83,18 +80,10 @@ func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *
 		l.planner.PlanRound(next, view.Reports, usages)
 	default:
 	}
-	if l.usages == nil && now.Sub(l.lastFetch) >= l.config.BalanceInterval && l.isVersion4() && view.IsSharded {
+	if l.usages == nil && now.Sub(l.lastFetch) >= l.config.BalanceInterval && view.IsSharded {
 		usages, request := make(chan map[string]*clusterpb.Usage, 1), l.planner.GetUsageRequest()
 		l.usages, l.lastFetch = usages, now
 		l.tasks.Go(func() { usages <- l.fetchUsages(ctx, view, request) })
 	}
 	return next
-}
-
-func (c *Controller) isVersion4() bool {
-	return c.config.Cluster.GetState().GetClusterVersion() >= wire.ClusterVersion4
-}
-
-func (c *Controller) canClosePartitions() bool {
-	return c.config.Cluster.GetState().GetClusterVersion() >= wire.ClusterVersion5
 }

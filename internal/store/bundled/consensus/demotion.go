@@ -28,10 +28,8 @@ const plannedStopDemotionTicks = 300
 
 // demotion is the part of a replica that takes the vote from lost members.
 type demotion struct {
-	// isDemotionEnabled says that every possible member understands Membership.PreviousVoters.
-	isDemotionEnabled bool
-	demotionTicks     int64
-	isStopRequested   func(name string) bool
+	demotionTicks   int64
+	isStopRequested func(name string) bool
 }
 
 func newDemotion(config *Config) demotion {
@@ -80,7 +78,7 @@ func setDemoted(membership *logpb.Membership, id uint64, isDemoted bool) *logpb.
 // canDemote requires that a quorum of the remaining voters has lost member, and an odd number of voters,
 // so that an entry needs as many copies as before.
 func (r *replica) canDemote(member *logpb.Member) bool {
-	if !r.isDemotionEnabled || member.Id == r.id {
+	if member.Id == r.id {
 		return false
 	}
 	membership, minTicks := r.getMembership(), r.demotionTicks

@@ -86,13 +86,6 @@ func TestChangeOfLeaderDoesNotDelayDemotion(t *testing.T) {
 	require.True(t, s.hasDemoted)
 }
 
-func TestNoDemotionBelowClusterVersion4(t *testing.T) {
-	s, _, followers := startGroup(1, 3, "")
-	s.stopNode(followers[0], true)
-	s.runFor(10 * time.Second)
-	require.False(t, s.hasDemoted)
-}
-
 // The leader commits with the promoted voter alone, and then forgets both that and the promotion. Only
 // an entry that the other survivor has not applied shows that the promoted voter must be asked.
 func TestRollbackJustAfterPromotion(t *testing.T) {

@@ -109,8 +109,7 @@ func (l *Log) runTicker() {
 		l.update(func(r *replica) {
 			r.isDiskFull = l.isSpaceLow.Load() || l.isWriteRefused.Load()
 			r.hasHungRead = l.hungReadCount.Load() > 0
-			r.isDemotionEnabled = l.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion4
-			r.isPairCommitEnabled = l.config.HasPairCommit && r.isDemotionEnabled
+			r.isPairCommitEnabled = l.config.HasPairCommit
 			r.tick()
 			if r.now%housekeepingTicks == 0 {
 				l.closeIdleLinks()

@@ -142,7 +142,7 @@ func (r *replica) checkMembershipEntry() error {
 
 func (r *replica) proposeMembership(changeType raftpb.ConfChangeType, id uint64, next *logpb.Membership) {
 	next.PreviousVoters = nil
-	if voters := getVoters(r.getMembership()); r.isDemotionEnabled && len(voters) != len(getVoters(next)) {
+	if voters := getVoters(r.getMembership()); len(voters) != len(getVoters(next)) {
 		next.PreviousVoters = voters
 	}
 	// checkMembershipEntry has excluded every reason for Raft to drop the proposal.

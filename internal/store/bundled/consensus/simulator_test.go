@@ -226,7 +226,7 @@ func (s *simulator) startNode(node *simulatedNode) {
 	var tick func()
 	tick = func() {
 		node.isPairCommitEnabled = s.hasPairCommit
-		node.isDemotionEnabled, node.demotionTicks = s.demotionTicks > 0, s.demotionTicks
+		node.demotionTicks = cmp.Or(s.demotionTicks, math.MaxInt64)
 		node.tick()
 		s.scheduleOnNode(node, timing.TickInterval, tick)
 	}

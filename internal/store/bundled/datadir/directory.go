@@ -47,7 +47,8 @@ type Directory struct {
 	freeBytes       atomic.Int64
 	compactionBytes atomic.Int64
 
-	lacksIdentity, isFenced atomic.Bool
+	lacksIdentity  atomic.Bool
+	identityFormat atomic.Uint32
 }
 
 // Open creates and locks the directory at path for the store with storeName. It returns the

@@ -10,12 +10,15 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// The release with cluster version 4 takes a topology with a removed partition for damage, and then deletes data by an
-// older one. It refuses to start only for another format version. See journal/old-topology-deleted-data.md.
+// A release takes a topology that it cannot validate for damage, and then deletes data by an older one. It refuses to
+// start only for an unknown format version of the identity file. So that version fences out earlier releases, and the
+// formats differ in nothing else. See journal/old-topology-deleted-data.md.
 const (
-	// fencedFormatVersion replaces codec.FormatVersion in a fenced identity file, which differs in nothing else.
-	fencedFormatVersion = 2
-	// rollbackFileName has the content of a fenced identity file in the earlier format. See docs/upgrades.md.
+	// IdentityFormat2 is refused by the releases before 97845f1.
+	IdentityFormat2 = 2
+	// IdentityFormat3 is refused by the releases without cluster version 6.
+	IdentityFormat3 = 3
+	// rollbackFileName has the content of an identity file of IdentityFormat2 in format 1. See docs/upgrades.md.
 	rollbackFileName = "identity-format-1"
 )
 
@@ -29,7 +32,7 @@ func decodeIdentity(data []byte) (*clusterpb.Identity, error) {
 	if !isIntact {
 		return nil, txn.ErrMalformed.Withf("identity file of %d bytes has a wrong checksum", len(data))
 	}
-	if isFencedIdentity(content) {
+	if len(content) > 0 && (content[0] == IdentityFormat2 || content[0] == IdentityFormat3) {
 		content = append([]byte{codec.FormatVersion}, content[1:]...)
 	}
 	identity := &clusterpb.Identity{}
@@ -44,32 +47,37 @@ func (d *Directory) readIdentity() (*clusterpb.Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.isFenced.Store(isFencedIdentity(data))
-	return decodeIdentity(data)
+	identity, err := decodeIdentity(data)
+	if err == nil {
+		d.identityFormat.Store(uint32(data[0]))
+	}
+	return identity, err
 }
 
-func isFencedIdentity(data []byte) bool { return len(data) > 0 && data[0] == fencedFormatVersion }
-
-// WriteIdentity replaces the identity file atomically. With mustFence, earlier releases refuse it from now on.
-func (d *Directory) WriteIdentity(layout *clusterpb.Topology, mustFence bool) error {
+// WriteIdentity replaces the identity file atomically. Its format version becomes at least minFormat.
+func (d *Directory) WriteIdentity(layout *clusterpb.Topology, minFormat byte) error {
 	identity := &clusterpb.Identity{Name: d.storeName, Topology: layout}
-	data := encodeIdentity(identity)
-	if mustFence || d.IsFenced() {
-		if err := d.replaceFile(d.getPath(rollbackFileName), data); err != nil {
+	format := max(minFormat, d.GetIdentityFormat())
+	if format == IdentityFormat2 {
+		if err := d.replaceFile(d.getPath(rollbackFileName), encodeIdentity(identity)); err != nil {
 			return err
 		}
-		data = appendChecksum(codec.AppendMessage([]byte{fencedFormatVersion}, identity))
+	} else if err := d.FS.RemoveAll(d.getPath(rollbackFileName)); err != nil {
+		return err
 	}
+	data := appendChecksum(codec.AppendMessage([]byte{format}, identity))
 	if err := d.replaceFile(d.getPath(IdentityFileName), data); err != nil {
 		return err
 	}
-	d.isFenced.Store(isFencedIdentity(data))
+	d.identityFormat.Store(uint32(format))
 	d.lacksIdentity.Store(false)
 	return nil
 }
 
-// IsFenced reports whether earlier releases refuse the identity file.
-func (d *Directory) IsFenced() bool { return d.isFenced.Load() }
+// GetIdentityFormat returns the format version of the identity file, or codec.FormatVersion if there is none.
+func (d *Directory) GetIdentityFormat() byte {
+	return max(byte(d.identityFormat.Load()), codec.FormatVersion)
+}
 
 // LacksIdentity reports whether d may have data from a topology that no identity file records. That topology may be newer
 // than any that is known, so nothing may be deleted.

@@ -17,7 +17,6 @@ import (
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const (
@@ -247,8 +246,7 @@ func (r *Reader) listCandidates() []*membership.Peer {
 	// Commits wait for summaries, so these come from the replica that learns of a commit first: a
 	// follower with consensus.Config.HasPairCommit, and otherwise the leader.
 	leader := view.GetLeader(r.request.Partition).Peer
-	hasPairCommit := r.request.Partition != 0 && view.Topology.GetReplicaCount() == 3 &&
-		r.feed.endpoint.GetClusterVersion() >= wire.ClusterVersion4
+	hasPairCommit := r.request.Partition != 0 && view.Topology.GetReplicaCount() == 3
 	membership.MoveToEnd(candidates, func(candidate *membership.Peer) bool {
 		return (candidate == leader) == hasPairCommit || membership.IsSlow(view.Reports[candidate.GetName()])
 	})
@@ -280,8 +278,7 @@ func (r *Reader) openStream(ctx context.Context) (err error) {
 	}
 	address, timeout := r.source.Address, 2*r.getTimeout()
 	r.stream, err = transport.OpenStream(ctx, r.feed.endpoint, address, timeout, transport.TypeStream, r.request)
-	// A source of protocol version 4 sends each batch at once, and reads no demands.
-	if err == nil && r.demand != nil && r.stream.GetVersion() >= wire.ClusterVersion5 {
+	if err == nil && r.demand != nil {
 		r.demand.setStream(r.stream)
 	}
 	return err

@@ -10,7 +10,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // maxChunkReadDuration ends a chunk whose records come from a slow disk, so that its reader does not time out.
@@ -88,7 +87,7 @@ func (r *Replica) readChunk(index *recordIndex, position uint64) (*pb.Chunk, err
 		}
 		builder.addRecord(data, ref.start, ref.time)
 	}
-	if r.partition != 0 && r.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion4 {
+	if r.partition != 0 {
 		lastRead := entries[len(entries)-1]
 		builder.chunk.Committed = &pb.Guard{Index: lastRead.Index, Term: lastRead.Term}
 	}

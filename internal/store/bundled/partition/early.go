@@ -14,13 +14,10 @@ import (
 // the same log. It names the last record that was drained, and a leader without that record refuses
 // it. So a batch commits only if its entries do. See journal/early-drain.md.
 
-// earlyDrainVersion is the cluster version from which every possible leader checks guards.
-const earlyDrainVersion = 3
-
 // getEarlyRecords returns the proposed records that directly follow the applied ones, all of one
 // term. It requires r.mutex.
 func (r *Replica) getEarlyRecords() []proposedRecord {
-	if r.partition != 0 || r.state.GetClusterVersion() < earlyDrainVersion {
+	if r.partition != 0 {
 		return nil
 	}
 	for index := range r.proposed {

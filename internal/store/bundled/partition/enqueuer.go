@@ -225,10 +225,7 @@ func (e *Enqueuer) sendLargeEntry(entry txn.Entry, done func(error)) {
 
 // sendBlock compresses and proposes next. When that has ended, it calls release and then the callbacks.
 func (e *Enqueuer) sendBlock(p *proposer, next *block, release func()) {
-	data := next.data
-	if e.endpoint.GetClusterVersion() >= wire.ClusterVersion4 {
-		data = data.compress()
-	}
+	data := next.data.compress()
 	e.enqueuedBytes.Add(uint64(len(next.data)))
 	entryBytes.Add(float64(len(next.data)))
 	compressedEntryBytes.Add(float64(len(data)))

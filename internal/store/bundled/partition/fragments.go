@@ -12,7 +12,6 @@ import (
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // Every record waits for the replication and the sync of those before it. So the leader appends a large
@@ -115,7 +114,7 @@ func (r *Replica) proposeLarge(data record, done resultFunc) error {
 		return err
 	}
 	r.awaitStorage()
-	if len(data) > 2*r.window.GetFragmentBytes() && r.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion4 {
+	if len(data) > 2*r.window.GetFragmentBytes() {
 		return r.proposeSeries(leader.Term, data, expanded, done)
 	}
 	return r.limitUnapplied(expanded, done, func(done resultFunc) error {

@@ -25,7 +25,6 @@ const (
 	recordBatch
 	recordUpdate
 	recordTopology
-	// The following kinds require cluster version 4.
 	recordCompressedEntries
 	recordFragment
 	recordAssembly

@@ -16,7 +16,6 @@ import (
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // After a forced recovery a log is unverified: it takes no record and passes no barrier until its leader has compared
@@ -181,14 +180,11 @@ func (r *Replica) observeDecidedSpans() {
 func (r *Replica) describeFailedRecovery(reason error) error {
 	view := r.config.Cluster.GetView()
 	obstacle := topology.FindReplicaReport(view.Reports[view.GetLeader(0).Name], 0).GetRecoveryObstacle()
-	switch version := r.config.Cluster.GetState().GetClusterVersion(); {
+	switch {
 	case obstacle != "":
 		return errors.New(obstacle)
 	case !topology.FindReplicaReport(view.Local, r.partition).GetIsAbandoned():
 		return reason
-	case version != 0 && version < wire.ClusterVersion5:
-		return errors.New("it may have lost entries, and its replacement requires cluster version 5; " +
-			"run 'seqkv upgrade finalize'")
 	default:
 		return errors.New("it may have lost entries, and is replaced once the commit log works and a running copy of " +
 			"every shard has stored them; if no copy has them, start a store that has, or restore a backup")

@@ -6,7 +6,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // Outcomes are stored in time order, so a source reads all of its outcomes to find those of one shard.
@@ -64,10 +63,6 @@ func (d *Store) prunePrefetch(
 // startPrefetch chooses the elements of missing whose outcomes the job imports too: as many as one of
 // its sources has. The job must not have requested any outcome yet.
 func (j *importer) startPrefetch(missing topology.ExtentSet) {
-	// A source of an earlier release would ignore the further extents.
-	if j.config.Cluster.GetState().GetClusterVersion() < wire.ClusterVersion4 {
-		return
-	}
 	for _, source := range j.config.findSources(j.extent) {
 		held := slices.DeleteFunc(slices.Clone(missing), func(extent *clusterpb.Extent) bool {
 			return topology.GetRange(extent).Overlaps(topology.GetRange(j.extent)) ||

@@ -7,7 +7,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/wakeup"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // A copy records its progress in the storage metadata. A checkpoint that has the record also has the rows before it,
@@ -27,10 +26,6 @@ func (d *Store) getMaxVersion() *uint64 {
 
 // saveProgress takes effect with the next checkpoint.
 func (j *importer) saveProgress() error {
-	// An earlier release would keep the record without applying the log to the copy.
-	if j.config.Cluster.GetState().GetClusterVersion() < wire.ClusterVersion4 {
-		return nil
-	}
 	return j.engine.SetMetadata(encodeMetadata(j.copies.Load().served, j.loss.Load(), &clusterpb.PartialCopy{
 		Extent: j.extent, Pending: addLoss(nil, j.pending), Skipped: addLoss(nil, j.skipped),
 		Sequence: j.sequence, CopiedBytes: j.copiedBytes, MaxVersion: j.maxVersion,

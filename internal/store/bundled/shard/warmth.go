@@ -31,14 +31,6 @@ const (
 	receivedBytesDivisor = 64
 )
 
-// getCacheLink returns the link to the peer called name, or nil unless it is connected and shares its cache.
-func getCacheLink(view *membership.View, name string) *wire.Caller {
-	if link := view.Peers[name].GetLink(membership.LinkRead); link != nil && link.Version >= wire.ClusterVersion5 {
-		return link
-	}
-	return nil
-}
-
 // isExact reports whether the copies have had exactly the rows of keyRange since the batch with sequence.
 func (d *Store) isExact(keyRange txn.Range, sequence uint64) bool {
 	copies, loss := d.loadCopies()
@@ -81,7 +73,7 @@ func (d *Store) shareRanges(ranges []txn.Range) {
 		}
 	}
 	for _, process := range view.Topology.Processes {
-		link := getCacheLink(view, process.Name)
+		link := view.Peers[process.Name].GetLink(membership.LinkRead)
 		for part := range slices.Chunk(rangesByHolder[process.Name], maxSharedRanges) {
 			// Reads use this link too.
 			if link != nil && link.GetBacklogBytes() == 0 {
@@ -159,7 +151,7 @@ func (d *Store) warmCopy(extent *clusterpb.Extent) {
 	start, remaining := time.Now(), &clusterpb.KeyRange{Start: extent.Start, End: extent.End}
 	view := d.config.Cluster.GetView()
 	for _, process := range view.Topology.Processes {
-		link, report := getCacheLink(view, process.Name), view.Reports[process.Name]
+		link, report := view.Peers[process.Name].GetLink(membership.LinkRead), view.Reports[process.Name]
 		if link == nil || membership.IsWarming(report) || topology.FindExtent(report.GetExtents(), extent) == nil {
 			continue
 		}

@@ -34,9 +34,9 @@ func NewQueueSizer(partitionRate int64) *QueueSizer {
 }
 
 // PlanRound measures the bytes since the previous round from reports, which are of the live processes, and opens or
-// closes partitions of topology. canClose says that every process knows closed partitions.
+// closes partitions of topology.
 func (s *QueueSizer) PlanRound(
-	topology *clusterpb.Topology, reports map[string]*clusterpb.Report, now time.Time, canClose bool,
+	topology *clusterpb.Topology, reports map[string]*clusterpb.Report, now time.Time,
 ) {
 	s.measureRate(reports, now)
 	if !topology.HasDefaultPartitionCount || len(s.rates) < openRounds {
@@ -46,7 +46,7 @@ func (s *QueueSizer) PlanRound(
 	if count := s.getPartitionCount(topology, slices.Min(s.rates[len(s.rates)-openRounds:])); count > openCount {
 		openPartitions(topology, count, reports)
 	} else if count := s.getPartitionCount(topology, closeHeadroom*slices.Max(s.rates)); count < openCount &&
-		len(s.rates) == closeRounds && canClose {
+		len(s.rates) == closeRounds {
 		setOpenPartitionCount(topology, count)
 	}
 }

@@ -17,19 +17,18 @@ const testPartitionRate = 1000
 
 // queueModel runs a QueueSizer in rounds of one second.
 type queueModel struct {
-	t        *testing.T
-	layout   *clusterpb.Topology
-	sizer    *topology.QueueSizer
-	reports  map[string]*clusterpb.Report
-	now      time.Time
-	canClose bool
+	t       *testing.T
+	layout  *clusterpb.Topology
+	sizer   *topology.QueueSizer
+	reports map[string]*clusterpb.Report
+	now     time.Time
 }
 
 func newQueueModel(t *testing.T, processCount int, request *clusterpb.InitRequest) *queueModel {
 	layout, err := topology.PlanCluster("id", topologytest.NewProcesses(0, processCount), request)
 	require.NoError(t, err)
 	m := &queueModel{
-		t: t, layout: layout, sizer: topology.NewQueueSizer(testPartitionRate), canClose: true,
+		t: t, layout: layout, sizer: topology.NewQueueSizer(testPartitionRate),
 		reports: make(map[string]*clusterpb.Report),
 	}
 	for _, process := range layout.Processes {
@@ -45,7 +44,7 @@ func (m *queueModel) runRounds(roundCount int, rate uint64) int {
 		m.reports["s1"].EnqueuedBytes += rate / 2
 		m.reports["s2"].EnqueuedBytes += rate / 2
 		m.now = m.now.Add(time.Second)
-		m.sizer.PlanRound(m.layout, m.reports, m.now, m.canClose)
+		m.sizer.PlanRound(m.layout, m.reports, m.now)
 		require.NoError(m.t, topology.Validate(m.layout))
 	}
 	return topology.CountOpenPartitions(m.layout)
@@ -65,8 +64,6 @@ func TestOpenPartitionsFollowTheRate(t *testing.T) {
 	require.Equal(t, 1, m.runRounds(3, 0), "a restart of a process")
 	require.Equal(t, 2, m.runRounds(3, 2000))
 	require.Len(t, m.layout.Partitions, 12, "closed partitions are opened first")
-	m.canClose = false
-	require.Equal(t, 2, m.runRounds(100, 0))
 }
 
 func TestOpenPartitionsOfEachLayout(t *testing.T) {
