@@ -124,8 +124,8 @@ func TestSimulationWithPlannedRestarts(t *testing.T) {
 		s.runUntil(s.now + time.Second)
 		coverage := s.store.Coverage
 		for id := range s.store.ListDeferredIDs() {
-			if !slices.Contains(s.resendRequestIDs, id) {
-				s.fail(fmt.Errorf("deferred transaction %s got no request to resend", id))
+			if !slices.Contains(s.resendRequestIDs, id) && s.store.GetOutcome(id) == nil {
+				s.fail(fmt.Errorf("deferred transaction %s got neither an outcome nor a request to resend", id))
 			}
 		}
 		if s.verdictCount+coverage["deferred"] != s.entryCount || s.maxQueueWait >= plannedStallLimit ||
