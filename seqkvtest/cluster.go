@@ -13,11 +13,11 @@ import (
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/grpc"
 	"github.com/seqkv/seqkv/internal/frontend/resp"
+	"github.com/seqkv/seqkv/internal/relay"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/server"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -106,7 +106,7 @@ func startStore(t testing.TB, name string, listener net.Listener, peers []string
 	requireSuccess(t, "open "+name, err)
 	// t.Context ends before the cleanup functions, in which nodes still need the stores.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(t.Context()))
-	storeServer := server.New(endpoint, backend)
+	storeServer := relay.New(endpoint, backend)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { storeServer.Run(ctx) })
 	tasks.Go(func() { endpoint.Serve(ctx, listener) })

@@ -139,7 +139,7 @@ func startClusterThatLosesResendRequests(t *testing.T) *harness.Cluster {
 
 func buildStoreThatLosesResendRequests(t *testing.T) string {
 	return buildPatchedBinary(t, "..", sourcePatch{
-		"internal/store/server/session.go", "s.enqueueCount++", `if s.enqueueCount++; s.enqueueCount%2 == 1 {
+		"internal/relay/session.go", "s.enqueueCount++", `if s.enqueueCount++; s.enqueueCount%2 == 1 {
 			s.conn.Send(wire.Frame{Type: store.TypeRelayState}, &pb.RelayState{IsLinked: true})
 			return nil
 		}`,

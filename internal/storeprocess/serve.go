@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/node"
+	"github.com/seqkv/seqkv/internal/relay"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/store/server"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -48,7 +48,7 @@ func Serve(ctx context.Context, config Config) error {
 		Endpoint: config.Endpoint, Address: config.Address, Log: backend,
 		Priority: config.SequencerPriority, MemoryBytes: config.SequencerMemoryBytes,
 	})
-	storeServer := server.New(config.Endpoint, backend)
+	storeServer := relay.New(config.Endpoint, backend)
 	storeServer.SetLocalNode(embedded)
 	serveContext, stopServing := context.WithCancel(backendContext)
 	defer stopServing()

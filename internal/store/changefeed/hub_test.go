@@ -16,10 +16,10 @@ import (
 
 	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/relay"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
-	"github.com/seqkv/seqkv/internal/store/server"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -113,7 +113,7 @@ func serveLog(t *testing.T, log *generatedLog, headSequence uint64) string {
 	ctx, cancel := context.WithCancel(t.Context())
 	endpoint := &wire.Endpoint{Name: "store"}
 	endpoint.SetClusterID("cluster")
-	storeServer := server.New(endpoint, log)
+	storeServer := relay.New(endpoint, log)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { storeServer.Run(ctx) })
 	tasks.Go(func() { endpoint.Serve(ctx, listener) })

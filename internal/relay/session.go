@@ -1,4 +1,4 @@
-package server
+package relay
 
 import (
 	"bytes"
@@ -84,7 +84,7 @@ func (s *Server) serveConnection(conn *wire.Conn) {
 	}
 	s.removeSession(session)
 	s.erasures.removeSession(session)
-	if s.relay.Remove(conn) {
+	if s.verdicts.Remove(conn) {
 		s.observeHolderDisconnect()
 	}
 	if session.watches != nil {
@@ -153,13 +153,13 @@ func (s *session) handleFrame(frame wire.Frame) error {
 		if err := s.conn.Parse(frame, announcement); err != nil {
 			return err
 		}
-		relayID := s.server.relay.HandleAnnouncement(s.conn, announcement)
+		relayID := s.server.verdicts.HandleAnnouncement(s.conn, announcement)
 		s.conn.Reply(frame, &pb.RelayReport{
 			RelayId: relayID, Versions: s.server.countNodeVersions(), HotKeys: s.server.activity.GetHotKeys(),
 		}, nil)
 		return nil
 	case store.TypePublish:
-		s.server.activity.ObserveVerdicts(s.server.relay.HandleVerdicts(s.conn, frame))
+		s.server.activity.ObserveVerdicts(s.server.verdicts.HandleVerdicts(s.conn, frame))
 		return nil
 	case store.TypeUpdate:
 		update := &pb.Update{}
@@ -184,7 +184,7 @@ func (s *session) handleFrame(frame wire.Frame) error {
 	case store.TypeStatus:
 		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) {
 			status := s.server.getStatus(ctx)
-			status.Sequencer = s.server.relay.GetSequencerStatus()
+			status.Sequencer = s.server.verdicts.GetSequencerStatus()
 			status.Warnings = append(status.Warnings, s.server.queueReport.Load().getWarnings()...)
 			return status, nil
 		})
@@ -195,7 +195,7 @@ func (s *session) handleFrame(frame wire.Frame) error {
 		}
 		return s.startCall(frame, func(context.Context) (wire.Message, error) {
 			report := s.server.activity.NewReport(request.Prefix)
-			report.Stages = slices.Concat(report.Stages, s.server.relay.GetSequencerStatus().GetStages())
+			report.Stages = slices.Concat(report.Stages, s.server.verdicts.GetSequencerStatus().GetStages())
 			return report, nil
 		})
 	case store.TypeDrain:
@@ -266,7 +266,7 @@ func (s *session) authorizeUpdate(update *pb.Update) error {
 
 func (s *session) subscribeToRelay() {
 	if s.origin == 0 {
-		s.origin = s.server.relay.Subscribe(s.conn)
+		s.origin = s.server.verdicts.Subscribe(s.conn)
 	}
 }
 

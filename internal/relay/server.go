@@ -1,5 +1,6 @@
-// Package server serves a store.Backend to nodes, and drives the lease arbiter.
-package server
+// Package relay serves nodes. It passes their reads and entries to a backend, and the verdicts to them. In a store
+// process it also serves the sequencer and the tools, and drives the lease arbiter.
+package relay
 
 import (
 	"context"
@@ -43,7 +44,7 @@ type Server struct {
 
 	progress  progressTracker
 	erasures  erasureState
-	relay     *verdict.Relay
+	verdicts  *verdict.Relay
 	activity  *activity.Recorder
 	hub       *changefeed.Hub
 	loops     []*receiveLoop
@@ -72,7 +73,7 @@ type LocalNode interface {
 // New registers the store service on endpoint. The caller runs endpoint.Serve and Run.
 func New(endpoint *wire.Endpoint, backend store.Backend) *Server {
 	s := &Server{
-		endpoint: endpoint, backend: backend, start: time.Now(), relay: verdict.NewRelay(),
+		endpoint: endpoint, backend: backend, start: time.Now(), verdicts: verdict.NewRelay(),
 		requestGate: lane.NewGate(), readGate: lane.NewGate(),
 		sessions: make(map[*session]struct{}), subscribers: make(map[*pb.Candidate]*session),
 	}
@@ -165,7 +166,7 @@ func (s *Server) Drain(ctx context.Context) {
 func (s *Server) tickArbiter(ctx context.Context) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.relay.Tick(s.view.Load().GetState().GetHolder())
+	s.verdicts.Tick(s.view.Load().GetState().GetHolder())
 	if s.local != nil {
 		if candidate := s.local.GetCandidate(s.isAvoided.Load()); candidate != s.localCandidate {
 			s.arbiter.RemoveCandidate(s.localCandidate)

@@ -1,4 +1,4 @@
-package server
+package relay
 
 import (
 	"bytes"
@@ -34,7 +34,7 @@ func (s *Server) measureQueues(ctx context.Context) {
 	lastBody, idleTime := idleBody, time.Now()
 	for wakeup.Sleep(ctx, flow.Interval) {
 		delays := s.backend.MeasureQueues()
-		delays[flow.Sequencer] = s.relay.GetSequencerDelay()
+		delays[flow.Sequencer] = s.verdicts.GetSequencerDelay()
 		delays.SetMetrics()
 		body := delays.EncodeReport()
 		if bytes.Equal(body, idleBody) {
