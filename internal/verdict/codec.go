@@ -18,6 +18,8 @@ import (
 type Result struct {
 	Outcome *txn.Outcome
 	Hash    txn.Hash
+	// Refusal is set if Outcome has txn.StatusRefused.
+	Refusal *txn.Refusal
 }
 
 // DecodeRecord returns the Result in a stored record.
@@ -130,6 +132,14 @@ func decodeFrame(frame wire.Frame, results []Result) (_ []Result, err error) {
 }
 
 func appendResult(results []Result, record txn.Record) ([]Result, error) {
+	if record.Status() == txn.StatusRefused {
+		refusal, err := record.DecodeRefusal()
+		if err != nil {
+			return nil, err
+		}
+		outcome := &txn.Outcome{ID: record.ID(), Status: txn.StatusRefused}
+		return append(results, Result{Outcome: outcome, Hash: record.Hash(), Refusal: refusal}), nil
+	}
 	result, err := DecodeRecord(record)
 	if err != nil {
 		return nil, err
