@@ -26,10 +26,14 @@ func (db *DB) readIdempotencyKey(ctx context.Context, key []byte) (*ReadResponse
 }
 
 // checkIdempotencyOutcome returns outcome, or an error if transaction got it because its idempotency
-// key holds ordinary data.
+// key holds ordinary data, or because it writes into the range of a bulk load.
 func (db *DB) checkIdempotencyOutcome(
 	ctx context.Context, transaction *Transaction, outcome *Outcome,
 ) (*Outcome, error) {
+	if len(outcome.Failures) > 0 && outcome.Failures[0].Reason == FailureRangeReserved {
+		return nil, ErrInvalidArgument.Withf("%s; the transaction had no effect; wait until the load has ended, or run "+
+			"'seqkv cluster abandon-load'", outcome.Failures[0]).WithID(transaction.ID)
+	}
 	key := transaction.IdempotencyKey
 	hasData := len(outcome.Failures) > 0 && outcome.Failures[0].Reason == FailureIdempotencyKeyHasData
 	if outcome.Status == StatusDuplicate {

@@ -103,6 +103,8 @@ const (
 	FailureAboveMax        = txn.FailureAboveMax
 	// FailureIdempotencyKeyHasData appears only in outcome queries. The commit returns ErrInvalidArgument.
 	FailureIdempotencyKeyHasData = txn.FailureIdempotencyKeyHasData
+	// FailureRangeReserved is like it, and means that the transaction writes into the range of a bulk load.
+	FailureRangeReserved = txn.FailureRangeReserved
 )
 
 // Limits.

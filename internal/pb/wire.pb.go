@@ -90,19 +90,21 @@ const (
 	Update_KIND_FINALIZE      Update_Kind = 5
 	Update_KIND_BEGIN_RESTORE Update_Kind = 6
 	Update_KIND_ADVANCE_CLOCK Update_Kind = 7
+	Update_KIND_BULK_LOAD     Update_Kind = 20
 )
 
 // Enum value maps for Update_Kind.
 var (
 	Update_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "KIND_CLAIM_STANDBY",
-		2: "KIND_ACQUIRE",
-		3: "KIND_RENEW",
-		4: "KIND_VACATE",
-		5: "KIND_FINALIZE",
-		6: "KIND_BEGIN_RESTORE",
-		7: "KIND_ADVANCE_CLOCK",
+		0:  "KIND_UNSPECIFIED",
+		1:  "KIND_CLAIM_STANDBY",
+		2:  "KIND_ACQUIRE",
+		3:  "KIND_RENEW",
+		4:  "KIND_VACATE",
+		5:  "KIND_FINALIZE",
+		6:  "KIND_BEGIN_RESTORE",
+		7:  "KIND_ADVANCE_CLOCK",
+		20: "KIND_BULK_LOAD",
 	}
 	Update_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":   0,
@@ -113,6 +115,7 @@ var (
 		"KIND_FINALIZE":      5,
 		"KIND_BEGIN_RESTORE": 6,
 		"KIND_ADVANCE_CLOCK": 7,
+		"KIND_BULK_LOAD":     20,
 	}
 )
 
@@ -640,7 +643,9 @@ type State struct {
 	// Number of updates of KIND_ADVANCE_CLOCK applied.
 	ClockAdvanceCount uint64 `protobuf:"varint,33,opt,name=clock_advance_count,json=clockAdvanceCount,proto3" json:"clock_advance_count,omitempty"`
 	// The last forced recovery that can have lost commits.
-	Recovery      *Recovery `protobuf:"bytes,40,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery *Recovery `protobuf:"bytes,40,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The last bulk load, which may have ended.
+	BulkLoad      *BulkLoad `protobuf:"bytes,60,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -797,6 +802,13 @@ func (x *State) GetClockAdvanceCount() uint64 {
 func (x *State) GetRecovery() *Recovery {
 	if x != nil {
 		return x.Recovery
+	}
+	return nil
+}
+
+func (x *State) GetBulkLoad() *BulkLoad {
+	if x != nil {
+		return x.BulkLoad
 	}
 	return nil
 }
@@ -977,7 +989,9 @@ type Update struct {
 	// KIND_FINALIZE: the new cluster version.
 	ClusterVersion uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// KIND_RENEW: the new Slot.latency.
-	Latency       int64 `protobuf:"varint,10,opt,name=latency,proto3" json:"latency,omitempty"`
+	Latency int64 `protobuf:"varint,10,opt,name=latency,proto3" json:"latency,omitempty"`
+	// KIND_BULK_LOAD: the load and its requested_phase.
+	BulkLoad      *BulkLoad `protobuf:"bytes,60,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1059,6 +1073,13 @@ func (x *Update) GetLatency() int64 {
 		return x.Latency
 	}
 	return 0
+}
+
+func (x *Update) GetBulkLoad() *BulkLoad {
+	if x != nil {
+		return x.BulkLoad
+	}
+	return nil
 }
 
 // View is what a store process tells its clients about the cluster.
@@ -1309,8 +1330,11 @@ type Batch struct {
 	CommitTime int64 `protobuf:"varint,35,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// Only in the first batch after a Recovery: the encoded seqkv.cluster.v1.Snapshot that the batch follows.
 	RecoverySnapshot []byte `protobuf:"bytes,40,opt,name=recovery_snapshot,json=recoverySnapshot,proto3" json:"recovery_snapshot,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The load after it has entered its next phase. Such a batch has no entries. Unless it belongs to a restore, it has one
+	// version, which has no outcome.
+	BulkLoad      *BulkLoad `protobuf:"bytes,60,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -1472,6 +1496,13 @@ func (x *Batch) GetCommitTime() int64 {
 func (x *Batch) GetRecoverySnapshot() []byte {
 	if x != nil {
 		return x.RecoverySnapshot
+	}
+	return nil
+}
+
+func (x *Batch) GetBulkLoad() *BulkLoad {
+	if x != nil {
+		return x.BulkLoad
 	}
 	return nil
 }
@@ -3343,7 +3374,7 @@ var File_seqkv_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18seqkv/wire/v1/wire.proto\x12\rseqkv.wire.v1\x1a\x11seqkv/v1/kv.proto\"\xbe\x02\n" +
+	"\x18seqkv/wire/v1/wire.proto\x12\rseqkv.wire.v1\x1a\x11seqkv/v1/kv.proto\x1a\x18seqkv/wire/v1/bulk.proto\"\xbe\x02\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -3382,7 +3413,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tcandidate\x18\x01 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x18\n" +
 	"\arenewal\x18\x02 \x01(\x04R\arenewal\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x18\n" +
-	"\alatency\x18\x04 \x01(\x03R\alatency\"\xc8\x05\n" +
+	"\alatency\x18\x04 \x01(\x03R\alatency\"\xfe\x05\n" +
 	"\x05State\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.seqkv.wire.v1.SlotR\x06holder\x12-\n" +
@@ -3402,7 +3433,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x0fmax_expire_time\x18\x1f \x01(\x03R\rmaxExpireTime\x12=\n" +
 	"\fcommit_clock\x18  \x01(\v2\x1a.seqkv.wire.v1.CommitClockR\vcommitClock\x12.\n" +
 	"\x13clock_advance_count\x18! \x01(\x04R\x11clockAdvanceCount\x123\n" +
-	"\brecovery\x18( \x01(\v2\x17.seqkv.wire.v1.RecoveryR\brecovery\"\x98\x01\n" +
+	"\brecovery\x18( \x01(\v2\x17.seqkv.wire.v1.RecoveryR\brecovery\x124\n" +
+	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\"\x98\x01\n" +
 	"\bRecovery\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -3414,7 +3446,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12\x16\n" +
 	"\x06uptime\x18\x04 \x01(\x03R\x06uptime\x12#\n" +
 	"\radvance_count\x18\x05 \x01(\x04R\fadvanceCount\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\xa6\x03\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\xf0\x03\n" +
 	"\x06Update\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.seqkv.wire.v1.Update.KindR\x04kind\x126\n" +
 	"\tcandidate\x18\x02 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x14\n" +
@@ -3423,7 +3455,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x05ready\x18\x05 \x01(\bR\x05ready\x12'\n" +
 	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12\x18\n" +
 	"\alatency\x18\n" +
-	" \x01(\x03R\alatency\"\xaa\x01\n" +
+	" \x01(\x03R\alatency\x124\n" +
+	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\"\xbe\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12KIND_CLAIM_STANDBY\x10\x01\x12\x10\n" +
@@ -3433,7 +3466,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\vKIND_VACATE\x10\x04\x12\x11\n" +
 	"\rKIND_FINALIZE\x10\x05\x12\x16\n" +
 	"\x12KIND_BEGIN_RESTORE\x10\x06\x12\x16\n" +
-	"\x12KIND_ADVANCE_CLOCK\x10\a\"\xf0\x03\n" +
+	"\x12KIND_ADVANCE_CLOCK\x10\a\x12\x12\n" +
+	"\x0eKIND_BULK_LOAD\x10\x14\"\xf0\x03\n" +
 	"\x04View\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x12'\n" +
 	"\x0fstore_addresses\x18\x02 \x03(\tR\x0estoreAddresses\x12)\n" +
@@ -3454,7 +3488,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x122\n" +
-	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\xd0\x05\n" +
+	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\x86\x06\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -3476,7 +3510,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\fcommit_clock\x18\" \x01(\v2\x1a.seqkv.wire.v1.CommitClockR\vcommitClock\x12\x1f\n" +
 	"\vcommit_time\x18# \x01(\x03R\n" +
 	"commitTime\x12+\n" +
-	"\x11recovery_snapshot\x18( \x01(\fR\x10recoverySnapshot\"\\\n" +
+	"\x11recovery_snapshot\x18( \x01(\fR\x10recoverySnapshot\x124\n" +
+	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\"\\\n" +
 	"\tAddExpiry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +
@@ -3699,7 +3734,8 @@ var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(*UpdateResult)(nil),            // 36: seqkv.wire.v1.UpdateResult
 	(*SequencerStatus_Version)(nil), // 37: seqkv.wire.v1.SequencerStatus.Version
 	(*SequencerStatus_HotKey)(nil),  // 38: seqkv.wire.v1.SequencerStatus.HotKey
-	(*v1.Top_Stage)(nil),            // 39: seqkv.v1.Top.Stage
+	(*BulkLoad)(nil),                // 39: seqkv.wire.v1.BulkLoad
+	(*v1.Top_Stage)(nil),            // 40: seqkv.v1.Top.Stage
 }
 var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	4,  // 0: seqkv.wire.v1.Hello.confirmed_record:type_name -> seqkv.wire.v1.ConfirmedRecord
@@ -3710,44 +3746,47 @@ var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	16, // 5: seqkv.wire.v1.State.committed_records:type_name -> seqkv.wire.v1.Guard
 	10, // 6: seqkv.wire.v1.State.commit_clock:type_name -> seqkv.wire.v1.CommitClock
 	9,  // 7: seqkv.wire.v1.State.recovery:type_name -> seqkv.wire.v1.Recovery
-	9,  // 8: seqkv.wire.v1.Recovery.previous:type_name -> seqkv.wire.v1.Recovery
-	1,  // 9: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
-	6,  // 10: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
-	8,  // 11: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
-	4,  // 12: seqkv.wire.v1.View.confirmed_record:type_name -> seqkv.wire.v1.ConfirmedRecord
-	16, // 13: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
-	13, // 14: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
-	18, // 15: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
-	16, // 16: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
-	15, // 17: seqkv.wire.v1.Batch.add_expiries:type_name -> seqkv.wire.v1.AddExpiry
-	10, // 18: seqkv.wire.v1.Batch.commit_clock:type_name -> seqkv.wire.v1.CommitClock
-	17, // 19: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
-	19, // 20: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
-	2,  // 21: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
-	16, // 22: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
-	16, // 23: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
-	16, // 24: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
-	24, // 25: seqkv.wire.v1.Chunk.joined:type_name -> seqkv.wire.v1.Chunk
-	27, // 26: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
-	28, // 27: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
-	5,  // 28: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
-	17, // 29: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
-	8,  // 30: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
-	30, // 31: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
-	32, // 32: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
-	37, // 33: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	38, // 34: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	39, // 35: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
-	32, // 36: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
-	37, // 37: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	38, // 38: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	8,  // 39: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
-	5,  // 40: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	39, // 8: seqkv.wire.v1.State.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
+	9,  // 9: seqkv.wire.v1.Recovery.previous:type_name -> seqkv.wire.v1.Recovery
+	1,  // 10: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
+	6,  // 11: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
+	39, // 12: seqkv.wire.v1.Update.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
+	8,  // 13: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
+	4,  // 14: seqkv.wire.v1.View.confirmed_record:type_name -> seqkv.wire.v1.ConfirmedRecord
+	16, // 15: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
+	13, // 16: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
+	18, // 17: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
+	16, // 18: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
+	15, // 19: seqkv.wire.v1.Batch.add_expiries:type_name -> seqkv.wire.v1.AddExpiry
+	10, // 20: seqkv.wire.v1.Batch.commit_clock:type_name -> seqkv.wire.v1.CommitClock
+	39, // 21: seqkv.wire.v1.Batch.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
+	17, // 22: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
+	19, // 23: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
+	2,  // 24: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
+	16, // 25: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
+	16, // 26: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
+	16, // 27: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
+	24, // 28: seqkv.wire.v1.Chunk.joined:type_name -> seqkv.wire.v1.Chunk
+	27, // 29: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
+	28, // 30: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
+	5,  // 31: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
+	17, // 32: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
+	8,  // 33: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
+	30, // 34: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
+	32, // 35: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
+	37, // 36: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	38, // 37: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	40, // 38: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
+	32, // 39: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
+	37, // 40: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	38, // 41: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	8,  // 42: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
+	5,  // 43: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_wire_proto_init() }
@@ -3755,6 +3794,7 @@ func file_seqkv_wire_v1_wire_proto_init() {
 	if File_seqkv_wire_v1_wire_proto != nil {
 		return
 	}
+	file_seqkv_wire_v1_bulk_proto_init()
 	file_seqkv_wire_v1_wire_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -86,6 +86,9 @@ func GetCommitTime(batch *pb.Batch) int64 { return cmp.Or(batch.CommitTime, batc
 
 // GetFirstWinnerVersion returns the version of the first transaction that batch commits, if any.
 func GetFirstWinnerVersion(batch *pb.Batch) uint64 {
+	if batch.BulkLoad != nil {
+		return batch.FirstVersion + 1
+	}
 	return batch.FirstVersion + uint64(min(len(batch.ExpiredKeys), 1))
 }
 

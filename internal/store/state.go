@@ -53,6 +53,9 @@ func ApplyBatch(state *pb.State, batch *pb.Batch) (bool, error) {
 			state.MaxExpireTime = max(state.MaxExpireTime, row.ExpireTime)
 		}
 	}
+	if batch.BulkLoad != nil {
+		enterBulkPhase(state, batch.BulkLoad)
+	}
 	state.CommitClock = nil
 	if state.MaxExpireTime > state.ExpiredThrough {
 		state.CommitClock = cmp.Or(batch.CommitClock.CloneVT(), &pb.CommitClock{})
@@ -103,6 +106,7 @@ func GetRank(candidate *pb.Candidate) uint64 {
 //   - BEGIN_RESTORE raises the epoch of a cluster that has no commits, and blocks ACQUIRE until
 //     the last batch of the restore.
 //   - ADVANCE_CLOCK makes the holder set the expiry clock to cluster time.
+//   - BULK_LOAD makes the holder move a bulk load to its next phase.
 func ApplyUpdate(state *pb.State, update *pb.Update) error {
 	origin := update.GetCandidate().GetOrigin()
 	renewed := &pb.Slot{
@@ -149,6 +153,10 @@ func ApplyUpdate(state *pb.State, update *pb.Update) error {
 		state.Epoch, state.Holder, state.Restoring = state.Epoch+1, nil, true
 	case pb.Update_KIND_ADVANCE_CLOCK:
 		state.ClockAdvanceCount++
+	case pb.Update_KIND_BULK_LOAD:
+		if err := requestBulkPhase(state, update.BulkLoad); err != nil {
+			return err
+		}
 	default:
 		return txn.ErrMalformed.Withf("update has unknown kind %d", update.Kind)
 	}

@@ -28,6 +28,8 @@ func (f Failure) String() string {
 	switch f.Reason {
 	case FailureIdempotencyKeyHasData:
 		return fmt.Sprintf("idempotency_key %q holds ordinary data at version %d", f.Key, f.Version)
+	case FailureRangeReserved:
+		return fmt.Sprintf("key %.64q is in a range that is reserved for a bulk load", f.Key)
 	case FailureVersionMismatch:
 		problem = fmt.Sprintf("has version %d", f.Version)
 	case FailureKeyAbsent:

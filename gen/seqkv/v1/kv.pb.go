@@ -160,21 +160,24 @@ const (
 	Failure_REASON_ABOVE_MAX   Failure_Reason = 8
 	// The idempotency key holds ordinary data. Commit reports this as INVALID_ARGUMENT.
 	Failure_REASON_IDEMPOTENCY_KEY_HAS_DATA Failure_Reason = 9
+	// The transaction writes into the range of a bulk load. Commit reports this as INVALID_ARGUMENT.
+	Failure_REASON_RANGE_RESERVED Failure_Reason = 32
 )
 
 // Enum value maps for Failure_Reason.
 var (
 	Failure_Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "REASON_VERSION_MISMATCH",
-		2: "REASON_KEY_ABSENT",
-		3: "REASON_KEY_EXISTS",
-		4: "REASON_VALUE_MISMATCH",
-		5: "REASON_NOT_INTEGER",
-		6: "REASON_OVERFLOW",
-		7: "REASON_BELOW_MIN",
-		8: "REASON_ABOVE_MAX",
-		9: "REASON_IDEMPOTENCY_KEY_HAS_DATA",
+		0:  "REASON_UNSPECIFIED",
+		1:  "REASON_VERSION_MISMATCH",
+		2:  "REASON_KEY_ABSENT",
+		3:  "REASON_KEY_EXISTS",
+		4:  "REASON_VALUE_MISMATCH",
+		5:  "REASON_NOT_INTEGER",
+		6:  "REASON_OVERFLOW",
+		7:  "REASON_BELOW_MIN",
+		8:  "REASON_ABOVE_MAX",
+		9:  "REASON_IDEMPOTENCY_KEY_HAS_DATA",
+		32: "REASON_RANGE_RESERVED",
 	}
 	Failure_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":              0,
@@ -187,6 +190,7 @@ var (
 		"REASON_BELOW_MIN":                7,
 		"REASON_ABOVE_MAX":                8,
 		"REASON_IDEMPOTENCY_KEY_HAS_DATA": 9,
+		"REASON_RANGE_RESERVED":           32,
 	}
 )
 
@@ -3141,13 +3145,13 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x12REASON_KEY_WRITTEN\x10\x01\x12\x18\n" +
 	"\x14REASON_RANGE_WRITTEN\x10\x02\x12\x1f\n" +
 	"\x1bREASON_READ_VERSION_TOO_OLD\x10\x03\x12!\n" +
-	"\x1dREASON_READ_VERSION_IN_FUTURE\x10\x04\"\x9c\x03\n" +
+	"\x1dREASON_READ_VERSION_IN_FUTURE\x10\x04\"\xb7\x03\n" +
 	"\aFailure\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.seqkv.v1.Failure.ReasonR\x06reason\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x03R\x06number\"\x84\x02\n" +
+	"\x06number\x18\x05 \x01(\x03R\x06number\"\x9f\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_VERSION_MISMATCH\x10\x01\x12\x15\n" +
@@ -3158,7 +3162,8 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x0fREASON_OVERFLOW\x10\x06\x12\x14\n" +
 	"\x10REASON_BELOW_MIN\x10\a\x12\x14\n" +
 	"\x10REASON_ABOVE_MAX\x10\b\x12#\n" +
-	"\x1fREASON_IDEMPOTENCY_KEY_HAS_DATA\x10\t\":\n" +
+	"\x1fREASON_IDEMPOTENCY_KEY_HAS_DATA\x10\t\x12\x19\n" +
+	"\x15REASON_RANGE_RESERVED\x10 \":\n" +
 	"\x11GetOutcomeRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\"A\n" +
 	"\x12GetOutcomeResponse\x12+\n" +

@@ -89,7 +89,7 @@ func (m *Machine) advancePipeline() {
 		m.advanceBackgroundRead()
 	}
 	m.resolver.ObserveTime(m.now)
-	if m.phase == PhaseHolding && m.shouldCut() {
+	if m.phase == PhaseHolding && !m.cutBulkStep() && m.shouldCut() {
 		m.cutBatch()
 		m.requestStep()
 	}

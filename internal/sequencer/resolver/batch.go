@@ -22,6 +22,8 @@ type Batch struct {
 	ExpiredKeys [][]byte
 	// HasExpiryChecks says that all keys and ranges of the entries are prefetched.
 	HasExpiryChecks bool
+	// BulkLoad makes a batch without entries the next step of that load.
+	BulkLoad *pb.BulkLoad
 
 	maxEntries, maxBytes int
 	items                []*item

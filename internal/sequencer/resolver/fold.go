@@ -53,6 +53,9 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 		outcome.Status = txn.StatusConditionFailed
 		return
 	}
+	if r.refuseReservedWrite(t) {
+		return
+	}
 	if r.reservations.IsDeferralOverdue(r.reservation, r.attempt, r.now) {
 		outcome.Status = txn.StatusAborted
 		return

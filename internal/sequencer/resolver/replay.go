@@ -25,6 +25,7 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 	}
 	clear(r.deferredIDs)
 	r.loadIDBuckets(b)
+	r.applyBulkStep(write)
 	for _, key := range write.ExpiredKeys {
 		r.window.appendExpiry(hashKey(key), key)
 	}

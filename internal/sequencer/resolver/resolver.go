@@ -86,6 +86,8 @@ type Resolver struct {
 	restoreTime int64
 	// clusterVersion gates the formats of results.
 	clusterVersion uint32
+	// bulkLoad is that of pb.State after the last resolved batch, but for its RequestedPhase.
+	bulkLoad *pb.BulkLoad
 
 	window  window
 	ids     idFilter
@@ -136,6 +138,7 @@ func New(limits Limits, state *pb.State, seed uint64) *Resolver {
 		sequence:    state.Sequence,
 		horizon:     state.Horizon,
 		restoreTime: state.RestoreTime,
+		bulkLoad:    state.BulkLoad,
 		window:      newWindow(limits, state.Version),
 		ids: idFilter{
 			tags: allocateTable(limits.IDBits), seed: seed, floor: max(state.MaxIdTime, state.RestoreTime),
@@ -210,7 +213,9 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 	}
 	r.write = write
 	r.window.searchSteps = r.limits.SearchSteps
-	r.expireKeys(b)
+	if !r.resolveBulkStep(b) {
+		r.expireKeys(b)
+	}
 	for index, it := range b.items {
 		if index%loadGroupEntries == 0 {
 			r.loadKeyBuckets(b, index)

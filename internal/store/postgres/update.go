@@ -15,6 +15,9 @@ const maxUpdateAttempts = 32
 
 // Update implements store.Log. It has its own connection, so it never waits behind a round.
 func (g *Gateway) Update(ctx context.Context, update *pb.Update) (*pb.State, error) {
+	if update.Kind == pb.Update_KIND_BULK_LOAD {
+		return nil, txn.ErrIncompatible.Withf("a bulk load requires the bundled store, but this cluster is on PostgreSQL")
+	}
 	ctx, cancel := g.database.limitContext(ctx, roundTimeout)
 	defer cancel()
 	var s *session

@@ -199,7 +199,10 @@ type Process struct {
 	// Processes of one zone may fail together. Empty is a zone of its own. It needs cluster version 4.
 	Zone string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
 	// From 1 to replica_count. Zero means every replica_count-th process. It needs cluster version 4.
-	ReadGroup     uint32 `protobuf:"varint,6,opt,name=read_group,json=readGroup,proto3" json:"read_group,omitempty"`
+	ReadGroup uint32 `protobuf:"varint,6,opt,name=read_group,json=readGroup,proto3" json:"read_group,omitempty"`
+	// An operator has added the process or turned automatic placement on, and the planner has not given the process its
+	// share yet. It needs cluster version 6.
+	IsBalancing   bool `protobuf:"varint,20,opt,name=is_balancing,json=isBalancing,proto3" json:"is_balancing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +277,13 @@ func (x *Process) GetReadGroup() uint32 {
 		return x.ReadGroup
 	}
 	return 0
+}
+
+func (x *Process) GetIsBalancing() bool {
+	if x != nil {
+		return x.IsBalancing
+	}
+	return false
 }
 
 // Placement names the processes that have a partition or a shard.
@@ -1341,7 +1351,9 @@ type StoredPosition struct {
 	Horizon     int64                  `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	RestoreTime int64                  `protobuf:"varint,4,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
 	// The complete copies.
-	Extents       []*Extent `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"`
+	Extents []*Extent `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"`
+	// The last step of a bulk load.
+	BulkLoad      *pb.BulkLoad `protobuf:"bytes,60,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1407,6 +1419,13 @@ func (x *StoredPosition) GetRestoreTime() int64 {
 func (x *StoredPosition) GetExtents() []*Extent {
 	if x != nil {
 		return x.Extents
+	}
+	return nil
+}
+
+func (x *StoredPosition) GetBulkLoad() *pb.BulkLoad {
+	if x != nil {
+		return x.BulkLoad
 	}
 	return nil
 }
@@ -3140,8 +3159,10 @@ type ChangeRequest struct {
 	IsManual *bool `protobuf:"varint,7,opt,name=is_manual,json=isManual,proto3,oneof" json:"is_manual,omitempty"`
 	// Sets Topology.has_default_partition_count, which a partition_count clears.
 	HasDefaultPartitionCount bool `protobuf:"varint,8,opt,name=has_default_partition_count,json=hasDefaultPartitionCount,proto3" json:"has_default_partition_count,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// It excludes the other fields.
+	Spread        *SpreadRequest `protobuf:"bytes,60,opt,name=spread,proto3" json:"spread,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeRequest) Reset() {
@@ -3230,6 +3251,76 @@ func (x *ChangeRequest) GetHasDefaultPartitionCount() bool {
 	return false
 }
 
+func (x *ChangeRequest) GetSpread() *SpreadRequest {
+	if x != nil {
+		return x.Spread
+	}
+	return nil
+}
+
+// SpreadRequest divides the empty range of a bulk load into shards, and places those evenly.
+type SpreadRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// Ascending keys that divide the rows into equal parts.
+	SplitKeys [][]byte `protobuf:"bytes,2,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
+	// Size of the keys and values.
+	ByteCount     uint64 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpreadRequest) Reset() {
+	*x = SpreadRequest{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpreadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpreadRequest) ProtoMessage() {}
+
+func (x *SpreadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpreadRequest.ProtoReflect.Descriptor instead.
+func (*SpreadRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *SpreadRequest) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *SpreadRequest) GetSplitKeys() [][]byte {
+	if x != nil {
+		return x.SplitKeys
+	}
+	return nil
+}
+
+func (x *SpreadRequest) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 // Description is one process's view of the cluster.
 type Description struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3243,7 +3334,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[37]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3255,7 +3346,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[37]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3268,7 +3359,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Description) GetTopology() *Topology {
@@ -3289,7 +3380,7 @@ var File_seqkv_cluster_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1eseqkv/cluster/v1/cluster.proto\x12\x10seqkv.cluster.v1\x1a\x18seqkv/wire/v1/wire.proto\"\xab\x01\n" +
+	"\x1eseqkv/cluster/v1/cluster.proto\x12\x10seqkv.cluster.v1\x1a\x18seqkv/wire/v1/bulk.proto\x1a\x18seqkv/wire/v1/wire.proto\"\xce\x01\n" +
 	"\aProcess\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
@@ -3298,7 +3389,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\vis_log_only\x18\x04 \x01(\bR\tisLogOnly\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x1d\n" +
 	"\n" +
-	"read_group\x18\x06 \x01(\rR\treadGroup\"?\n" +
+	"read_group\x18\x06 \x01(\rR\treadGroup\x12!\n" +
+	"\fis_balancing\x18\x14 \x01(\bR\visBalancing\"?\n" +
 	"\tPlacement\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x12\x18\n" +
 	"\aleaving\x18\x02 \x03(\tR\aleaving\"\xbb\x01\n" +
@@ -3395,13 +3487,14 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x14_max_logged_sequence\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xb7\x01\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xed\x01\n" +
 	"\x0eStoredPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\x12!\n" +
 	"\frestore_time\x18\x04 \x01(\x03R\vrestoreTime\x122\n" +
-	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\"\x92\x0e\n" +
+	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\x124\n" +
+	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\"\x92\x0e\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3560,7 +3653,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x06is_new\x18\x01 \x01(\bR\x05isNew\"Z\n" +
 	"\x0eRecoverRequest\x121\n" +
 	"\x12are_copies_current\x18\x01 \x01(\bH\x00R\x10areCopiesCurrent\x88\x01\x01B\x15\n" +
-	"\x13_are_copies_current\"\xd1\x02\n" +
+	"\x13_are_copies_current\"\x8a\x03\n" +
 	"\rChangeRequest\x12#\n" +
 	"\radd_addresses\x18\x01 \x03(\tR\faddAddresses\x12!\n" +
 	"\fremove_names\x18\x02 \x03(\tR\vremoveNames\x12\x1d\n" +
@@ -3570,9 +3663,16 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\x12\x1c\n" +
 	"\trebalance\x18\x06 \x01(\bR\trebalance\x12 \n" +
 	"\tis_manual\x18\a \x01(\bH\x00R\bisManual\x88\x01\x01\x12=\n" +
-	"\x1bhas_default_partition_count\x18\b \x01(\bR\x18hasDefaultPartitionCountB\f\n" +
+	"\x1bhas_default_partition_count\x18\b \x01(\bR\x18hasDefaultPartitionCount\x127\n" +
+	"\x06spread\x18< \x01(\v2\x1f.seqkv.cluster.v1.SpreadRequestR\x06spreadB\f\n" +
 	"\n" +
-	"_is_manual\"y\n" +
+	"_is_manual\"\x7f\n" +
+	"\rSpreadRequest\x120\n" +
+	"\x05range\x18\x01 \x01(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x05range\x12\x1d\n" +
+	"\n" +
+	"split_keys\x18\x02 \x03(\fR\tsplitKeys\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"y\n" +
 	"\vDescription\x126\n" +
 	"\btopology\x18\x01 \x01(\v2\x1a.seqkv.cluster.v1.TopologyR\btopology\x122\n" +
 	"\areports\x18\x02 \x03(\v2\x18.seqkv.cluster.v1.ReportR\areports*i\n" +
@@ -3595,7 +3695,7 @@ func file_seqkv_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(Readiness)(0),          // 0: seqkv.cluster.v1.Readiness
 	(StreamRequest_Kind)(0), // 1: seqkv.cluster.v1.StreamRequest.Kind
@@ -3637,14 +3737,16 @@ var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(*InitResult)(nil),      // 37: seqkv.cluster.v1.InitResult
 	(*RecoverRequest)(nil),  // 38: seqkv.cluster.v1.RecoverRequest
 	(*ChangeRequest)(nil),   // 39: seqkv.cluster.v1.ChangeRequest
-	(*Description)(nil),     // 40: seqkv.cluster.v1.Description
-	(*pb.State)(nil),        // 41: seqkv.wire.v1.State
-	(*pb.Span)(nil),         // 42: seqkv.wire.v1.Span
-	(*pb.Guard)(nil),        // 43: seqkv.wire.v1.Guard
-	(*pb.Error)(nil),        // 44: seqkv.wire.v1.Error
-	(*pb.ReadRequest)(nil),  // 45: seqkv.wire.v1.ReadRequest
-	(*pb.Row)(nil),          // 46: seqkv.wire.v1.Row
-	(*pb.ReadResult)(nil),   // 47: seqkv.wire.v1.ReadResult
+	(*SpreadRequest)(nil),   // 40: seqkv.cluster.v1.SpreadRequest
+	(*Description)(nil),     // 41: seqkv.cluster.v1.Description
+	(*pb.State)(nil),        // 42: seqkv.wire.v1.State
+	(*pb.Span)(nil),         // 43: seqkv.wire.v1.Span
+	(*pb.Guard)(nil),        // 44: seqkv.wire.v1.Guard
+	(*pb.BulkLoad)(nil),     // 45: seqkv.wire.v1.BulkLoad
+	(*pb.Error)(nil),        // 46: seqkv.wire.v1.Error
+	(*pb.ReadRequest)(nil),  // 47: seqkv.wire.v1.ReadRequest
+	(*pb.Row)(nil),          // 48: seqkv.wire.v1.Row
+	(*pb.ReadResult)(nil),   // 49: seqkv.wire.v1.ReadResult
 }
 var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: seqkv.cluster.v1.Partition.placement:type_name -> seqkv.cluster.v1.Placement
@@ -3654,7 +3756,7 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	5,  // 4: seqkv.cluster.v1.Topology.partitions:type_name -> seqkv.cluster.v1.Partition
 	7,  // 5: seqkv.cluster.v1.Topology.shards:type_name -> seqkv.cluster.v1.Shard
 	8,  // 6: seqkv.cluster.v1.Identity.topology:type_name -> seqkv.cluster.v1.Topology
-	41, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
+	42, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
 	8,  // 8: seqkv.cluster.v1.Snapshot.topology:type_name -> seqkv.cluster.v1.Topology
 	6,  // 9: seqkv.cluster.v1.Holdings.extents:type_name -> seqkv.cluster.v1.Extent
 	6,  // 10: seqkv.cluster.v1.Holdings.damaged_extents:type_name -> seqkv.cluster.v1.Extent
@@ -3665,43 +3767,46 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	14, // 15: seqkv.cluster.v1.PartialCopy.skipped:type_name -> seqkv.cluster.v1.Loss
 	13, // 16: seqkv.cluster.v1.Loss.rows:type_name -> seqkv.cluster.v1.KeyRange
 	13, // 17: seqkv.cluster.v1.Loss.outcomes:type_name -> seqkv.cluster.v1.KeyRange
-	42, // 18: seqkv.cluster.v1.ReplicaReport.decided_spans:type_name -> seqkv.wire.v1.Span
-	43, // 19: seqkv.cluster.v1.ReplicaReport.observed_record:type_name -> seqkv.wire.v1.Guard
+	43, // 18: seqkv.cluster.v1.ReplicaReport.decided_spans:type_name -> seqkv.wire.v1.Span
+	44, // 19: seqkv.cluster.v1.ReplicaReport.observed_record:type_name -> seqkv.wire.v1.Guard
 	6,  // 20: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
 	6,  // 21: seqkv.cluster.v1.StoredPosition.extents:type_name -> seqkv.cluster.v1.Extent
-	8,  // 22: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
-	41, // 23: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
-	15, // 24: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
-	6,  // 25: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
-	16, // 26: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
-	0,  // 27: seqkv.cluster.v1.Report.readiness:type_name -> seqkv.cluster.v1.Readiness
-	14, // 28: seqkv.cluster.v1.Report.loss:type_name -> seqkv.cluster.v1.Loss
-	19, // 29: seqkv.cluster.v1.Report.replays:type_name -> seqkv.cluster.v1.ReplayReport
-	17, // 30: seqkv.cluster.v1.Report.stored_position:type_name -> seqkv.cluster.v1.StoredPosition
-	6,  // 31: seqkv.cluster.v1.ReplayReport.extent:type_name -> seqkv.cluster.v1.Extent
-	13, // 32: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
-	21, // 33: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
-	44, // 34: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
-	41, // 35: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
-	25, // 36: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
-	27, // 37: seqkv.cluster.v1.Vote.filters:type_name -> seqkv.cluster.v1.BatchFilter
-	45, // 38: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
-	30, // 39: seqkv.cluster.v1.SharedRanges.ranges:type_name -> seqkv.cluster.v1.SharedRange
-	46, // 40: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
-	47, // 41: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
-	1,  // 42: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
-	6,  // 43: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
-	2,  // 44: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
-	6,  // 45: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
-	6,  // 46: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
-	6,  // 47: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
-	8,  // 48: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
-	18, // 49: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	45, // 22: seqkv.cluster.v1.StoredPosition.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
+	8,  // 23: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
+	42, // 24: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
+	15, // 25: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
+	6,  // 26: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
+	16, // 27: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
+	0,  // 28: seqkv.cluster.v1.Report.readiness:type_name -> seqkv.cluster.v1.Readiness
+	14, // 29: seqkv.cluster.v1.Report.loss:type_name -> seqkv.cluster.v1.Loss
+	19, // 30: seqkv.cluster.v1.Report.replays:type_name -> seqkv.cluster.v1.ReplayReport
+	17, // 31: seqkv.cluster.v1.Report.stored_position:type_name -> seqkv.cluster.v1.StoredPosition
+	6,  // 32: seqkv.cluster.v1.ReplayReport.extent:type_name -> seqkv.cluster.v1.Extent
+	13, // 33: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
+	21, // 34: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
+	46, // 35: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
+	42, // 36: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
+	25, // 37: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
+	27, // 38: seqkv.cluster.v1.Vote.filters:type_name -> seqkv.cluster.v1.BatchFilter
+	47, // 39: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
+	30, // 40: seqkv.cluster.v1.SharedRanges.ranges:type_name -> seqkv.cluster.v1.SharedRange
+	48, // 41: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
+	49, // 42: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
+	1,  // 43: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
+	6,  // 44: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
+	2,  // 45: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
+	6,  // 46: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
+	6,  // 47: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
+	6,  // 48: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
+	40, // 49: seqkv.cluster.v1.ChangeRequest.spread:type_name -> seqkv.cluster.v1.SpreadRequest
+	13, // 50: seqkv.cluster.v1.SpreadRequest.range:type_name -> seqkv.cluster.v1.KeyRange
+	8,  // 51: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
+	18, // 52: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_cluster_proto_init() }
@@ -3723,7 +3828,7 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_cluster_v1_cluster_proto_rawDesc), len(file_seqkv_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

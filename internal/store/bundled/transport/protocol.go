@@ -28,6 +28,8 @@ const (
 	TypeShareRanges // SharedRanges, no reply. It needs protocol version 5.
 	TypeCachePage   // KeyRange, CachePage. It needs protocol version 5.
 	TypeDemand      // Head, no reply. It follows a StreamRequest with is_joined, from protocol version 5.
+	TypeRun         // RunChunk, and an empty reply to the last one. It needs cluster version 6.
+	TypeStaging     // StagingRequest, StagingReport. It needs cluster version 6.
 )
 
 // IsRetryable reports whether err, which may be nil, has the code txn.CodeUnavailable.
