@@ -129,7 +129,8 @@ func waitForSettledSequencer(t *testing.T, cluster *harness.Cluster) {
 	t.Helper()
 	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
 		status, err := cluster.GetStatus(ctx)
-		if err == nil && !cluster.IsSequencerSettled(status) {
+		// The stores of cluster version 3 do not stand for the lease.
+		if err == nil && !cluster.IsSequencerSettled(status) && (status.ClusterVersion != 3 || status.Sequencer == "") {
 			err = fmt.Errorf("sequencer %s has not moved to store leader %s", status.Sequencer, status.StoreLeader)
 		}
 		return err

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/codec"
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
@@ -31,7 +32,7 @@ func (k *identityKeeper) adoptTopology() (isConfirmed bool, err error) {
 		return false, nil
 	}
 	isNew, lacksIdentity := offered.Version > k.cluster.GetTopology().GetVersion(), k.directory.LacksIdentity()
-	format := k.getMinFormat(offered)
+	format := k.getMinFormat(k.cluster.GetState(), offered)
 	if (lacksIdentity && isConfirmed) || (!lacksIdentity && (isNew || format > k.directory.GetIdentityFormat())) {
 		if err := k.directory.WriteIdentity(offered, format); err != nil {
 			return false, err
@@ -46,8 +47,7 @@ func (k *identityKeeper) adoptTopology() (isConfirmed bool, err error) {
 
 // getMinFormat returns the lowest format version of the identity file that every release refuses which could not open
 // the data.
-func (k *identityKeeper) getMinFormat(layout *clusterpb.Topology) byte {
-	state := k.cluster.GetState()
+func (k *identityKeeper) getMinFormat(state *pb.State, layout *clusterpb.Topology) byte {
 	k.hasSeenOldVersion = k.hasSeenOldVersion || (state != nil && state.ClusterVersion < wire.MinVersion)
 	switch {
 	case state.GetClusterVersion() >= wire.ClusterVersion6:

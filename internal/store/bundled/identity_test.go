@@ -9,10 +9,11 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/seqkv/seqkv/internal/knownissue"
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/codec"
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
@@ -102,46 +103,67 @@ func TestLogsWhoseDeletionWasInterruptedAreDeleted(t *testing.T) {
 	w.checkAll()
 }
 
-// checkFenced returns nil if earlier releases refuse the identity file of process, but accept its copy for a rollback.
-func checkFenced(process *testProcess) error {
-	decodeFile := func(name string) error {
-		file, err := process.config.FS.Open(process.config.FS.PathJoin(process.config.Dir, name))
-		if err != nil {
-			return err
+func TestIdentityFormatFencesOutEarlierReleases(t *testing.T) {
+	for name, test := range map[string]struct {
+		clusterVersions    []uint32
+		hasClosedPartition bool
+		expected           byte
+	}{
+		"version 4":           {[]uint32{4}, false, codec.FormatVersion},
+		"version 5":           {[]uint32{5}, false, codec.FormatVersion},
+		"raised to version 5": {[]uint32{4, 5}, false, datadir.IdentityFormat2},
+		"closed partition":    {[]uint32{5}, true, datadir.IdentityFormat2},
+		"version 6":           {[]uint32{6}, true, datadir.IdentityFormat3},
+	} {
+		layout := &clusterpb.Topology{Partitions: []*clusterpb.Partition{{IsClosed: test.hasClosedPartition}}}
+		var keeper identityKeeper
+		var actual byte
+		for _, version := range test.clusterVersions {
+			actual = keeper.getMinFormat(&pb.State{ClusterVersion: version}, layout)
 		}
-		defer file.Close()
-		data, err := io.ReadAll(file)
-		return errors.Join(err, codec.Decode(name, data[:len(data)-crc32.Size], &clusterpb.Identity{}))
+		require.Equal(t, test.expected, actual, name)
 	}
-	if !errors.Is(decodeFile(datadir.IdentityFileName), txn.ErrIncompatible) {
-		return errors.New("earlier releases accept the identity file")
-	}
-	return decodeFile("identity-format-1")
 }
 
-func TestClosedPartitionMakesEarlierReleasesRefuseTheDirectory(t *testing.T) {
+func TestFencedIdentitySurvivesARestart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, shardedLayout)
 	w, process := c.startWorkload(), c.processes[4]
-	require.Error(t, checkFenced(process))
-	_, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{PartitionCount: 1})
-	require.NoError(t, err)
-	c.waitUntil(func() error { return checkFenced(process) })
+	c.waitUntil(func() error {
+		if err := decodeAsFormat1(process.config, datadir.IdentityFileName); !errors.Is(err, txn.ErrIncompatible) {
+			return fmt.Errorf("format 1 decoder returned %v for the identity file, expected INCOMPATIBLE", err)
+		}
+		return nil
+	})
 	c.stop(process)
 	c.start(process)
 	require.False(t, process.directory.LacksIdentity())
+	require.EqualValues(t, datadir.IdentityFormat3, process.directory.GetIdentityFormat())
 	w.applyUntil(process.CheckReady)
-	require.NoError(t, checkFenced(process))
 }
 
-// The third release reads the identity file as the second does.
-func TestKnownIssueRollbackToThirdReleaseNeedsRename(t *testing.T) {
+func TestOnlyIdentityFormat2HasACopyForARollback(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, shardedLayout)
-	c.startWorkload().change(&clusterpb.ChangeRequest{PartitionCount: 1})
-	var symptom error
-	if checkFenced(c.processes[0]) == nil {
-		symptom = errors.New("the third release refuses the identity file")
+	layout := startCluster(t, defaultLayout).processes[0].cluster.GetTopology()
+	config := Config{FS: vfs.NewMem(), Dir: "data"}
+	directory, _, err := datadir.Open(config.FS, config.Dir, "store-1")
+	require.NoError(t, err)
+	defer directory.Close()
+	require.NoError(t, directory.WriteIdentity(layout, datadir.IdentityFormat2))
+	require.NoError(t, directory.WriteIdentity(layout, codec.FormatVersion))
+	require.ErrorIs(t, decodeAsFormat1(config, datadir.IdentityFileName), txn.ErrIncompatible)
+	require.NoError(t, decodeAsFormat1(config, "identity-format-1"))
+	require.NoError(t, directory.WriteIdentity(layout, datadir.IdentityFormat3))
+	require.ErrorIs(t, decodeAsFormat1(config, "identity-format-1"), fs.ErrNotExist)
+}
+
+// decodeAsFormat1 reads an identity file as the releases that know only that format.
+func decodeAsFormat1(config Config, name string) error {
+	file, err := config.FS.Open(config.FS.PathJoin(config.Dir, name))
+	if err != nil {
+		return err
 	}
-	knownissue.ExpectFailure(t, "rollback-needs-rename", symptom)
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	return errors.Join(err, codec.Decode(name, data[:len(data)-crc32.Size], &clusterpb.Identity{}))
 }
