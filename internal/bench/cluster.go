@@ -111,17 +111,25 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	return nil
 }
 
-// createNetwork gives every process a network namespace. Their addresses are not loopback ones, but
-// are reachable from this process only.
+func (r *runner) getHost(name string) (address string, launcher []string) {
+	return r.network[name].Address, r.network[name].Launcher
+}
+
+// createNetwork gives every process a network namespace, which nodes share with their relay. The addresses are not
+// loopback ones, but are reachable from this process only.
 func (r *runner) createNetwork(options *devcluster.Options) (err error) {
 	var names []string
 	options.StoreCount = cmp.Or(options.StoreCount, devcluster.DefaultStoreCount)
 	for index := range options.StoreCount {
 		names = append(names, devcluster.GetProcessName(devcluster.RoleStore, index+1))
 	}
-	for index := range r.options.SequencerNodeCount + r.options.NodeCount {
+	for index := range r.options.SequencerNodeCount {
 		names = append(names, devcluster.GetProcessName(devcluster.RoleNode, index+1))
 	}
+	for index := range r.options.NodeCount {
+		names = append(names, r.options.getHostName(index))
+	}
+	names = slices.Compact(names)
 	r.logf("creating %d network namespaces", len(names))
 	if r.network, err = vnet.New(names); err != nil {
 		return err
@@ -137,7 +145,10 @@ func (r *runner) createNetwork(options *devcluster.Options) (err error) {
 			return err
 		}
 	}
-	options.GetHost = func(name string) (string, []string) { return r.network[name].Address, r.network[name].Launcher }
+	for index := range r.options.NodeCount {
+		r.network[r.options.getNodeName(index)] = r.network[r.options.getHostName(index)]
+	}
+	options.GetHost = r.getHost
 	options.Environment = slices.Concat(options.Environment, []string{"SEQKV_INSECURE=true"})
 	r.options.Connection.Insecure = true
 	return nil

@@ -383,6 +383,7 @@ func TestInvalidFlagsAreNamed(t *testing.T) {
 		"--event=login-storm":     "requires --online-players",
 		"--restart-nodes-at=1s":   "--restart-nodes-at has 1s",
 		"--part=1/2":              "--part requires",
+		"--relays=17":             "--relays is 17",
 		"--backend=mysql":         `--backend is "mysql"`,
 	} {
 		_, err := runCommand(t, "bench", flag)

@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -14,7 +15,10 @@ import (
 	"github.com/seqkv/seqkv/internal/devcluster"
 )
 
-const fallbackLookupsMetric = "seqkv_fallback_lookups_total"
+const (
+	fallbackLookupsMetric = "seqkv_fallback_lookups_total"
+	logLeaderMetric       = "seqkv_log_leader"
+)
 
 // addCounters adds factor times each seqkv counter, and each histogram's sum and count, to
 // counters. Label values follow the name, after a colon each.
@@ -54,8 +58,12 @@ func fetchMetrics(ctx context.Context, process *devcluster.Process) (map[string]
 	if err != nil {
 		return nil, err
 	}
+	return parseMetrics(bytes.NewReader(text))
+}
+
+func parseMetrics(text io.Reader) (map[string]*dto.MetricFamily, error) {
 	parser := expfmt.NewTextParser(model.UTF8Validation)
-	return parser.TextToMetricFamilies(bytes.NewReader(text))
+	return parser.TextToMetricFamilies(text)
 }
 
 // addStoreCounters is addCounters for the metrics of each store.

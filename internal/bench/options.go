@@ -44,6 +44,10 @@ type Options struct {
 	// NodeCores is the number of CPUs that the nodes are pinned to, 0 or AutomaticNodeCores.
 	NodeCores int
 
+	// RelayCount is the number of hosts, each with a relay, among which the nodes of all parts are divided. With zero they
+	// use the relays of the stores. RelayProcs is the GOMAXPROCS of a relay. Zero selects its share of the cores.
+	RelayCount, RelayProcs int
+
 	// APINodeCount is the number of "seqkv node" processes to start for a Connection.Transport other
 	// than TransportEmbedded. Zero selects a count that suits NodeCount.
 	APINodeCount int
@@ -65,7 +69,7 @@ type Options struct {
 
 	// LinkMegabits, if not zero, limits each direction of the network link of each store and node.
 	LinkMegabits int
-	// NodeDelay and StoreDelay are added to each packet that a node or a store sends.
+	// NodeDelay and StoreDelay are added to each packet that leaves a host of nodes, or a store.
 	NodeDelay, StoreDelay time.Duration
 	Flood                 Flood
 	// WatchCount, if not zero, adds that many watches of players, and one of all keys.
@@ -175,5 +179,5 @@ func (o *Options) Normalize() error {
 		return errors.New("--tls applies to a cluster that the benchmark starts; use --tls-dir with store addresses")
 	}
 	return cmp.Or(o.Workload.Validate(), o.Flood.validate(o.Part), o.validateEvents(), o.validateWatches(),
-		o.validatePageCacheLimit(), o.normalizeTransport())
+		o.validatePageCacheLimit(), o.normalizeTransport(), o.normalizeRelays())
 }

@@ -46,11 +46,18 @@ func (r *runner) startProfiles(
 			})
 		}
 	}
+	if directory != "" && len(r.relays) > 0 {
+		group.Go(func() error {
+			_, err := profileServer(ctx, r.relays[0], directory, end)
+			return err
+		})
+	}
 	nodeCount := 0
 	for _, process := range processes {
 		name := process.role
 		switch {
-		case directory == "" || process.role == roleCoordinator || process.role == roleStores:
+		case directory == "" || process.role == roleCoordinator || process.role == roleStores ||
+			process.role == roleRelays:
 			continue
 		case r.workerPool.FindWorker(process.name) == nil:
 			group.Go(func() error {

@@ -20,6 +20,7 @@ type Settings struct {
 	Workload    string  `json:"workload"`
 	Transport   string  `json:"transport"`
 	NodeCount   int     `json:"nodes"`
+	RelayCount  int     `json:"relays,omitempty"`
 	StoreCount  int     `json:"stores"`
 	Backend     string  `json:"backend"`
 	PlayerCount int     `json:"players"`
@@ -37,6 +38,7 @@ type Step struct {
 	Measurement *loadgen.Measurement `json:"measurement"`
 	Usage       *Usage               `json:"usage"`
 	Flood       *FloodResult         `json:"flood,omitempty"`
+	Machines    []*Machine           `json:"machines,omitempty"`
 	// EpochChangeCount includes the warm-up.
 	EpochChangeCount uint64 `json:"epoch_changes"`
 	// Steady and Events are set if events were injected.
@@ -58,8 +60,10 @@ type Recording struct {
 }
 
 // WriteFile saves r for MergeFiles.
-func (r *Recording) WriteFile(path string) error {
-	content, err := json.Marshal(r)
+func (r *Recording) WriteFile(path string) error { return writeJSON(path, r) }
+
+func writeJSON(path string, value any) error {
+	content, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
@@ -78,6 +82,9 @@ func decodeRecording(content []byte) (*Recording, error) {
 	for _, step := range recording.Steps {
 		if err := step.Measurement.Validate(); err != nil {
 			return nil, err
+		}
+		if slices.Contains(step.Machines, nil) {
+			return nil, errors.New("machines has a null element")
 		}
 	}
 	return &recording, nil
@@ -126,7 +133,7 @@ func (r *Recording) merge(other *Recording) error {
 			return err
 		}
 		// Usage describes one machine, so it stays in the report of each part.
-		step.Usage = nil
+		step.Usage, step.Machines = nil, append(step.Machines, other.Steps[index].Machines...)
 	}
 	r.mergeErr = cmp.Or(r.mergeErr, r.AuditData.merge(&other.AuditData))
 	return nil

@@ -24,6 +24,7 @@ type StepReport struct {
 	FallbackLookups  float64        `json:"fallback_lookups"`
 	EpochChangeCount uint64         `json:"epoch_changes"`
 	Usage            *Usage         `json:"usage,omitempty"`
+	Machines         []*Machine     `json:"machines,omitempty"`
 	Steady           *PhaseResult   `json:"steady,omitempty"`
 	Events           []*EventResult `json:"events,omitempty"`
 	Flood            *FloodResult   `json:"flood,omitempty"`
@@ -61,6 +62,7 @@ func (r *Recording) GetReport() *Report {
 			FallbackLookups:  sumCounter(step.Measurement.Counters, fallbackLookupsMetric),
 			EpochChangeCount: step.EpochChangeCount,
 			Usage:            step.Usage, Steady: step.Steady, Events: step.Events, Flood: step.Flood,
+			Machines: step.Machines,
 		}
 		if r.Settings.IsSoak {
 			result.Trend = step.getTrend()
@@ -93,8 +95,8 @@ func (r *Report) HasFailed() bool { return r.Check != CheckOK && r.Check != Chec
 // WriteText writes the report for a terminal.
 func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%s: %d nodes, transport %s, %d %s stores, %d players, TLS %t, seed %d\n\n",
-		r.Workload, r.NodeCount, r.Transport, r.StoreCount, r.Backend, r.PlayerCount, r.UsesTLS, r.Seed)
+	fmt.Fprintf(table, "%s: %d nodes, %d relays, transport %s, %d %s stores, %d players, TLS %t, seed %d\n\n",
+		r.Workload, r.NodeCount, r.RelayCount, r.Transport, r.StoreCount, r.Backend, r.PlayerCount, r.UsesTLS, r.Seed)
 	steps := r.GetSteps()
 	format := loadgen.FormatLatency
 	fmt.Fprintln(table, "offered/s\tcommitted/s\tp50\tp99\tp99.9\tmax\t>100 ms\tfailed\tconflicts\tCPU busy\tsustained")
@@ -114,6 +116,7 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "  %d watches of players\t%s\n  watch of all keys\t%s\n", w.WatchCount,
 			w.Players, w.Keyspace)
 	}
+	r.writeTimeTable(table)
 	r.writeTrend(table)
 	r.writeEvents(table)
 	r.writeRows(table)

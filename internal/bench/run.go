@@ -37,6 +37,7 @@ type runner struct {
 	timeline *os.File
 	// cluster is nil for an external cluster.
 	cluster *devcluster.Cluster
+	relays  []*devcluster.Process
 	// network is nil unless Options.NeedsNamespaces.
 	network    vnet.Network
 	placement  placement
@@ -63,8 +64,8 @@ func Run(ctx context.Context, options Options) (recording *Recording, err error)
 		Workload:  options.Workload.Name, NodeCount: options.NodeCount, PlayerCount: options.Workload.PlayerCount,
 		OnlineCount: options.Workload.OnlineCount, LoginRate: options.Workload.LoginRate, Seed: options.Workload.Seed,
 		UsesTLS: options.UseTLS || options.Connection.TLSDirectory != "", Build: buildinfo.GetVersion(),
-		IsSearch: options.Search,
-		IsSoak:   options.Soak,
+		RelayCount: options.RelayCount, IsSearch: options.Search,
+		IsSoak: options.Soak,
 	}}
 	if err := r.createDirectory(); err != nil {
 		return nil, err
@@ -85,7 +86,7 @@ func Run(ctx context.Context, options Options) (recording *Recording, err error)
 		defer devcluster.SetAffinity(cpus)
 	}
 	for _, stage := range []func(context.Context) error{
-		r.startCluster, r.startPageCacheLimit, r.startNodes, r.waitForStartTime, r.prepareDataset, r.startWatches,
+		r.startCluster, r.startPageCacheLimit, r.startRelays, r.startNodes, r.waitForStartTime, r.prepareDataset, r.startWatches,
 		r.runSteps, r.gatherAuditData, r.finishWatches,
 	} {
 		if err := stage(ctx); err != nil {
@@ -150,6 +151,7 @@ func (r *runner) startNodes(ctx context.Context) (err error) {
 				RefusalRetryTimeout: options.RefusalRetryTimeout, NodesPerProcess: options.NodesPerProcess,
 			}
 			config.Connection.Endpoints = orderEndpoints(options.Connection.Endpoints, first+workerCount)
+			config.Connection.RelayAddress = r.getRelayAddress(first + workerCount)
 			config.Workload.NodeIndex, config.Workload.NodeCount = first+workerCount, options.NodeCount
 			workerCount++
 			if host := r.network[worker.Name]; host != nil {
@@ -226,8 +228,12 @@ func (r *runner) getStepStart() loadgen.Time {
 	if r.options.StartTime.IsZero() {
 		return loadgen.Now().Add(r.workerPool.GetLeadTime())
 	}
-	stepLength := r.options.Warmup + r.options.Duration + stepGap
-	return loadgen.Time(r.options.StartTime.UnixNano()).Add(time.Duration(len(r.recording.Steps)) * stepLength)
+	return getStepStart(r.options.StartTime, r.options.Warmup, r.options.Duration, len(r.recording.Steps))
+}
+
+// getStepStart returns when the warm-up of the step with index begins, in a run with startTime.
+func getStepStart(startTime time.Time, warmup, duration time.Duration, index int) loadgen.Time {
+	return loadgen.Time(startTime.UnixNano()).Add(time.Duration(index) * (warmup + duration + stepGap))
 }
 
 func (r *runner) gatherAuditData(ctx context.Context) error {
@@ -294,7 +300,7 @@ func (r *runner) checkProcesses() error {
 			return err
 		}
 	}
-	for _, process := range slices.Concat(r.getStores(), r.getAPINodes()) {
+	for _, process := range slices.Concat(r.getStores(), r.getAPINodes(), r.relays) {
 		if err := describeExit(process.Name, process.GetChild()); err != nil {
 			return err
 		}

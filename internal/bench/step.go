@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -67,6 +68,15 @@ func (r *runner) runStep(ctx context.Context, rate float64) (*loadgen.Result, er
 			step.Usage, err = r.measureUsage(measuredContext, rate, start, steadyEnd)
 			return err
 		})
+		sources := r.listMachineSources()
+		step.Machines = make([]*Machine, len(sources))
+		for index, source := range sources {
+			measured.Go(func() error {
+				// A process that does not answer, as in an overload, is left out of the table.
+				step.Machines[index], _ = source.measure(measuredContext, start, steadyEnd)
+				return nil
+			})
+		}
 		if err = measured.Wait(); err != nil {
 			return err
 		}
@@ -88,6 +98,10 @@ func (r *runner) runStep(ctx context.Context, rate float64) (*loadgen.Result, er
 	if err := step.Measurement.WriteTimeline(r.timeline); err != nil {
 		return nil, err
 	}
+	if host := step.Machines[0]; host != nil {
+		host.addNodePhases(step.Measurement, options.Warmup)
+	}
+	step.Machines = slices.DeleteFunc(step.Machines, func(machine *Machine) bool { return machine == nil })
 	after, err := r.getStatus(ctx)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -28,6 +29,7 @@ const (
 	roleNodes       = "nodes"
 	roleSequencer   = "sequencer"
 	roleStandby     = "standby"
+	roleRelays      = "relays"
 	roleStores      = "stores"
 	roleCoordinator = "coordinator"
 	roleMachine     = "machine"
@@ -52,7 +54,7 @@ type Usage struct {
 	Samples          []Sample           `json:"samples"`
 	// PerLogin is set if players log in, and the benchmark has started bundled stores.
 	PerLogin *LoginCost `json:"per_login,omitempty"`
-	// StoreCounters is the growth of the stores' metrics.
+	// StoreCounters is the growth of the metrics of the stores and relays.
 	StoreCounters map[string]float64 `json:"store_counters,omitempty"`
 }
 
@@ -77,7 +79,7 @@ func (r *runner) measureUsage(ctx context.Context, rate float64, start, end load
 	loginCount := r.countLogins(start, end)
 	finishProfiles := r.startProfiles(ctx, rate, roles, end, loginCount > 0)
 	before := takeSnapshot(roles)
-	storeErr := addStoreCounters(ctx, usage.StoreCounters, r.getStores(), -1)
+	storeErr := addStoreCounters(ctx, usage.StoreCounters, slices.Concat(r.getStores(), r.relays), -1)
 	for moment := start.Add(sampleInterval); moment < end; moment = moment.Add(sampleInterval) {
 		if err := loadgen.SleepUntil(ctx, moment); err != nil {
 			return nil, err
@@ -88,7 +90,7 @@ func (r *runner) measureUsage(ctx context.Context, rate float64, start, end load
 		return nil, err
 	}
 	after := takeSnapshot(roles)
-	if cmp.Or(storeErr, addStoreCounters(ctx, usage.StoreCounters, r.getStores(), 1)) != nil {
+	if cmp.Or(storeErr, addStoreCounters(ctx, usage.StoreCounters, slices.Concat(r.getStores(), r.relays), 1)) != nil {
 		usage.StoreCounters = nil
 	}
 	usage.Samples = append(usage.Samples, r.takeSample(ctx, end.Sub(start), roles))
@@ -145,6 +147,9 @@ func (r *runner) getRoles(ctx context.Context) []process {
 	for _, node := range r.getAPINodes() {
 		processes = append(processes,
 			process{name: node.Name, role: getNodeRole(status, node.Name), pid: node.GetPID()})
+	}
+	for _, relay := range r.relays {
+		processes = append(processes, process{name: relay.Name, role: roleRelays, pid: relay.GetPID()})
 	}
 	for _, store := range r.getStores() {
 		processes = append(processes, process{name: store.Name, role: roleStores, pid: store.GetPID()})

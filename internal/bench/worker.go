@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -39,6 +40,7 @@ const (
 // Connection says how nodes reach a cluster. It is part of the worker protocol.
 type Connection struct {
 	StoreAddresses   []string `json:"store_addresses"`
+	RelayAddress     string   `json:"relay_address,omitempty"`
 	ExcludeFromLease bool     `json:"exclude_from_lease"`
 	TLSDirectory     string   `json:"tls_directory"`
 	Insecure         bool     `json:"insecure"`
@@ -58,6 +60,9 @@ func (c *Connection) open(ctx context.Context, name string, onSequencing func(bo
 	config := seqkv.Config{
 		Name: name, StoreAddresses: c.StoreAddresses, ExcludeFromLease: c.ExcludeFromLease,
 		TLSDirectory: c.TLSDirectory, Insecure: c.Insecure, OnSequencing: onSequencing,
+	}
+	if c.RelayAddress != "" {
+		_ = os.Setenv("SEQKV_RELAY", c.RelayAddress)
 	}
 	db, err := seqkv.Open(ctx, config)
 	if err != nil {
@@ -223,6 +228,7 @@ func (w *worker) GetCounters() map[string]float64 {
 	families, _ := seqkv.GetMetrics().Gather()
 	counters := map[string]float64{}
 	addCounters(counters, families, 1)
+	addHistograms(counters, families)
 	return counters
 }
 

@@ -25,6 +25,9 @@ const (
 	bulkGCPercent = 800
 	// benchPostgresShareCount gives the buffers of three servers a quarter of the stores' memory.
 	benchPostgresShareCount = 12
+
+	defaultBenchWarmup   = 3 * time.Second
+	defaultBenchDuration = 10 * time.Second
 )
 
 func init() {
@@ -51,6 +54,9 @@ check fails.`,
 	flags.SortFlags = false
 	flags.StringVar(&options.Workload.Name, "workload", workload.Trade, strings.Join(workload.Names, ", "))
 	flags.IntVar(&options.NodeCount, "nodes", 16, "number of node processes, or of client processes with --transport")
+	flags.IntVar(&options.RelayCount, "relays", 0,
+		"group the nodes into this many hosts with a relay each; 0 uses the relays of the stores")
+	flags.IntVar(&options.RelayProcs, "relay-procs", 0, "GOMAXPROCS of each of --relays (default: its share of the cores)")
 	flags.StringVar(&options.Connection.Transport, "transport", bench.TransportEmbedded,
 		strings.Join(bench.Transports, ", "))
 	apiNodes := flags.StringSlice("api-nodes", nil,
@@ -63,8 +69,8 @@ check fails.`,
 	flags.Float64SliceVar(&options.Rates, "rate", []float64{2000},
 		"offered transactions per second; several rates run in turn")
 	flags.Lookup("rate").DefValue = "2000"
-	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "measured time per rate")
-	flags.DurationVar(&options.Warmup, "warmup", 3*time.Second, "unmeasured time before each rate")
+	flags.DurationVar(&options.Duration, "duration", defaultBenchDuration, "measured time per rate")
+	flags.DurationVar(&options.Warmup, "warmup", defaultBenchWarmup, "unmeasured time before each rate")
 	flags.BoolVar(&options.Soak, "soak", false,
 		"add a client whose IDs are dated 0.5s in the past, and report the trend of latency, memory and disk")
 	flags.BoolVar(&options.Search, "search", false, "find the sustained rate, starting from --rate")
@@ -86,7 +92,7 @@ check fails.`,
 	flags.IntVar(&options.Flood.RequestBytes, "flood-bytes", txn.MaxTransactionBytes, "size of each request of --flood")
 	flags.IntVar(&options.Flood.KeyCount, "flood-keys", 16, "keys in each request of --flood")
 	flags.IntVar(&options.LinkMegabits, "link-mbit", 0, "limit the link of each store and node to this many Mbit/s")
-	flags.DurationVar(&options.NodeDelay, "node-delay", 0, "delay each packet that a node sends by this time")
+	flags.DurationVar(&options.NodeDelay, "node-delay", 0, "delay each packet that leaves a host of nodes by this time")
 	flags.DurationVar(&options.StoreDelay, "store-delay", 0, "delay each packet that a store sends by this time")
 
 	flags.StringSliceVar(&options.Events, "event", nil, "events to inject after --duration: "+bench.EventSyntax)
@@ -177,7 +183,7 @@ check fails.`,
 		}
 		return errors.Join(printBenchReport(command, recording.GetReport(), *isJSON), err)
 	}
-	command.AddCommand(newBenchMergeCommand())
+	command.AddCommand(newBenchMergeCommand(), newBenchObserveCommand())
 	return command
 }
 
@@ -210,8 +216,12 @@ func newBenchMergeCommand() *cobra.Command {
 	rows := command.Flags().StringSlice("rows", nil,
 		"also summarize these ranges of the last rate's seconds, each NAME:FIRST:END")
 	baseline := command.Flags().String("baseline", "", "name of the row whose p99 the other --rows are compared with")
+	observations := command.Flags().StringSlice("observations", nil, "files of 'seqkv bench observe'")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		recording, err := bench.MergeFiles(paths)
+		if err == nil {
+			err = recording.AddObservations(*observations)
+		}
 		if err != nil {
 			return err
 		}

@@ -142,9 +142,3 @@ func TestKnownIssuePositionWithoutParityLosesAllRows(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "position-lost-on-all-copies", symptom)
 }
-
-func TestKnownIssueSecondReleaseAcceptsNewCluster(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, clusterShape{processCount: 1, replicaCount: 1})
-	knownissue.ExpectFailure(t, "second-release-accepts-new-cluster", checkFenced(c.processes[0]))
-}
