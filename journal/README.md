@@ -7,6 +7,8 @@ are in [docs/performance.md](../docs/performance.md).
 ## Commit path
 
 - [The baseline](baseline.md)
+- [Where the time goes at 97845f1](where-the-time-goes-97845f1.md)
+- [Dropping cluster versions 3 and 4](dropping-versions-3-and-4.md)
 - [The commit path of protocol 4](commit-path.md)
 - [Scaling figures of commit 6c00ec4](scaling-figures.md)
 - [Soaks on separate machines](soak.md)
