@@ -1107,8 +1107,10 @@ type View struct {
 	SteadyDuration int64 `protobuf:"varint,160,opt,name=steady_duration,json=steadyDuration,proto3" json:"steady_duration,omitempty"`
 	// The record with which a PostgreSQL gateway last confirmed an outcome or a version, if any.
 	ConfirmedRecord *ConfirmedRecord `protobuf:"bytes,170,opt,name=confirmed_record,json=confirmedRecord,proto3" json:"confirmed_record,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The server gets no verdicts and does not time the lease. Its clients move to one of store_addresses.
+	IsStorageOnly bool `protobuf:"varint,180,opt,name=is_storage_only,json=isStorageOnly,proto3" json:"is_storage_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
@@ -1223,6 +1225,13 @@ func (x *View) GetConfirmedRecord() *ConfirmedRecord {
 		return x.ConfirmedRecord
 	}
 	return nil
+}
+
+func (x *View) GetIsStorageOnly() bool {
+	if x != nil {
+		return x.IsStorageOnly
+	}
+	return false
 }
 
 // Span is the queue entries at positions [start, start+count) of one partition.
@@ -3467,7 +3476,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\rKIND_FINALIZE\x10\x05\x12\x16\n" +
 	"\x12KIND_BEGIN_RESTORE\x10\x06\x12\x16\n" +
 	"\x12KIND_ADVANCE_CLOCK\x10\a\x12\x12\n" +
-	"\x0eKIND_BULK_LOAD\x10\x14\"\xf0\x03\n" +
+	"\x0eKIND_BULK_LOAD\x10\x14\"\x99\x04\n" +
 	"\x04View\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x12'\n" +
 	"\x0fstore_addresses\x18\x02 \x03(\tR\x0estoreAddresses\x12)\n" +
@@ -3483,7 +3492,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x0fstore_penalties\x18\n" +
 	" \x03(\rR\x0estorePenalties\x12(\n" +
 	"\x0fsteady_duration\x18\xa0\x01 \x01(\x03R\x0esteadyDuration\x12J\n" +
-	"\x10confirmed_record\x18\xaa\x01 \x01(\v2\x1e.seqkv.wire.v1.ConfirmedRecordR\x0fconfirmedRecord\"\x84\x01\n" +
+	"\x10confirmed_record\x18\xaa\x01 \x01(\v2\x1e.seqkv.wire.v1.ConfirmedRecordR\x0fconfirmedRecord\x12'\n" +
+	"\x0fis_storage_only\x18\xb4\x01 \x01(\bR\risStorageOnly\"\x84\x01\n" +
 	"\x04Span\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +

@@ -252,6 +252,7 @@ func (m *View) CloneVT() *View {
 	r.IsSharded = m.IsSharded
 	r.SteadyDuration = m.SteadyDuration
 	r.ConfirmedRecord = m.ConfirmedRecord.CloneVT()
+	r.IsStorageOnly = m.IsStorageOnly
 	if rhs := m.StoreAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1478,6 +1479,9 @@ func (this *View) EqualVT(that *View) bool {
 		return false
 	}
 	if !this.ConfirmedRecord.EqualVT(that.ConfirmedRecord) {
+		return false
+	}
+	if this.IsStorageOnly != that.IsStorageOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3311,6 +3315,18 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStorageOnly {
+		i--
+		if m.IsStorageOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.ConfirmedRecord != nil {
 		size, err := m.ConfirmedRecord.MarshalToSizedBufferVT(dAtA[:i])
@@ -5719,6 +5735,9 @@ func (m *View) SizeVT() (n int) {
 	if m.ConfirmedRecord != nil {
 		l = m.ConfirmedRecord.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsStorageOnly {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8904,6 +8923,26 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStorageOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStorageOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16323,6 +16362,26 @@ func (m *View) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStorageOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStorageOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

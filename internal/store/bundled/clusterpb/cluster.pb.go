@@ -130,7 +130,7 @@ func (x StreamRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StreamRequest_Kind.Descriptor instead.
 func (StreamRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{32, 0}
 }
 
 type ExportRequest_Kind int32
@@ -184,7 +184,7 @@ func (x ExportRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExportRequest_Kind.Descriptor instead.
 func (ExportRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{31, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // Process is one store process. Its name identifies it, also after the loss of its disk.
@@ -200,6 +200,8 @@ type Process struct {
 	Zone string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
 	// From 1 to replica_count. Zero means every replica_count-th process. It needs cluster version 4.
 	ReadGroup uint32 `protobuf:"varint,6,opt,name=read_group,json=readGroup,proto3" json:"read_group,omitempty"`
+	// The process takes no nodes and has no partition. It needs Topology.uses_digests.
+	IsStorageOnly bool `protobuf:"varint,7,opt,name=is_storage_only,json=isStorageOnly,proto3" json:"is_storage_only,omitempty"`
 	// An operator has added the process or turned automatic placement on, and the planner has not given the process its
 	// share yet. It needs cluster version 6.
 	IsBalancing   bool `protobuf:"varint,20,opt,name=is_balancing,json=isBalancing,proto3" json:"is_balancing,omitempty"`
@@ -277,6 +279,13 @@ func (x *Process) GetReadGroup() uint32 {
 		return x.ReadGroup
 	}
 	return 0
+}
+
+func (x *Process) GetIsStorageOnly() bool {
+	if x != nil {
+		return x.IsStorageOnly
+	}
+	return false
 }
 
 func (x *Process) GetIsBalancing() bool {
@@ -578,8 +587,10 @@ type Topology struct {
 	IsManual bool `protobuf:"varint,7,opt,name=is_manual,json=isManual,proto3" json:"is_manual,omitempty"`
 	// The number of open partitions follows the bytes that are enqueued.
 	HasDefaultPartitionCount bool `protobuf:"varint,8,opt,name=has_default_partition_count,json=hasDefaultPartitionCount,proto3" json:"has_default_partition_count,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Two processes exchange reports only if one of them has a partition. It needs cluster version 6.
+	UsesDigests   bool `protobuf:"varint,9,opt,name=uses_digests,json=usesDigests,proto3" json:"uses_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -664,6 +675,13 @@ func (x *Topology) GetIsManual() bool {
 func (x *Topology) GetHasDefaultPartitionCount() bool {
 	if x != nil {
 		return x.HasDefaultPartitionCount
+	}
+	return false
+}
+
+func (x *Topology) GetUsesDigests() bool {
+	if x != nil {
+		return x.UsesDigests
 	}
 	return false
 }
@@ -1430,7 +1448,7 @@ func (x *StoredPosition) GetBulkLoad() *pb.BulkLoad {
 	return nil
 }
 
-// Report is what each process sends to all others, several times a second.
+// Report is what each process sends to its subscribers, several times a second.
 type Report struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1512,6 +1530,10 @@ type Report struct {
 	StoredPosition *StoredPosition `protobuf:"bytes,120,opt,name=stored_position,json=storedPosition,proto3" json:"stored_position,omitempty"`
 	// The highest Hello.confirmed_version that the sender has received. Earlier releases send zero.
 	ClientVersion uint64 `protobuf:"varint,121,opt,name=client_version,json=clientVersion,proto3" json:"client_version,omitempty"`
+	// The next report on this connection may take membership.PacedReportInterval.
+	IsPaced bool `protobuf:"varint,170,opt,name=is_paced,json=isPaced,proto3" json:"is_paced,omitempty"`
+	// Present if the sender has partition 0 of a topology that uses digests.
+	Digest        *Digest `protobuf:"bytes,171,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1868,6 +1890,137 @@ func (x *Report) GetClientVersion() uint64 {
 	return 0
 }
 
+func (x *Report) GetIsPaced() bool {
+	if x != nil {
+		return x.IsPaced
+	}
+	return false
+}
+
+func (x *Report) GetDigest() *Digest {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+// Digest has the reports of other processes that have changed significantly since the last one on its connection.
+type Digest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The digest has every report that the sender knows, and replaces the earlier ones.
+	IsComplete    bool               `protobuf:"varint,1,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	Reports       []*ForwardedReport `protobuf:"bytes,2,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Digest) Reset() {
+	*x = Digest{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Digest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Digest) ProtoMessage() {}
+
+func (x *Digest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Digest.ProtoReflect.Descriptor instead.
+func (*Digest) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Digest) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *Digest) GetReports() []*ForwardedReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+type ForwardedReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has no time and no state.
+	Report *Report `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	// The reports of that process arrive at the sender of the digest.
+	IsLive bool `protobuf:"varint,2,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	// The report omits its extents, which are those of the previous one.
+	HasSameExtents bool `protobuf:"varint,3,opt,name=has_same_extents,json=hasSameExtents,proto3" json:"has_same_extents,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ForwardedReport) Reset() {
+	*x = ForwardedReport{}
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardedReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardedReport) ProtoMessage() {}
+
+func (x *ForwardedReport) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardedReport.ProtoReflect.Descriptor instead.
+func (*ForwardedReport) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ForwardedReport) GetReport() *Report {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *ForwardedReport) GetIsLive() bool {
+	if x != nil {
+		return x.IsLive
+	}
+	return false
+}
+
+func (x *ForwardedReport) GetHasSameExtents() bool {
+	if x != nil {
+		return x.HasSameExtents
+	}
+	return false
+}
+
 // ReplayReport describes the rows that a process has in an extent after it has applied the retained log to them.
 type ReplayReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1887,7 +2040,7 @@ type ReplayReport struct {
 
 func (x *ReplayReport) Reset() {
 	*x = ReplayReport{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2052,7 @@ func (x *ReplayReport) String() string {
 func (*ReplayReport) ProtoMessage() {}
 
 func (x *ReplayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2065,7 @@ func (x *ReplayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayReport.ProtoReflect.Descriptor instead.
 func (*ReplayReport) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplayReport) GetExtent() *Extent {
@@ -1967,7 +2120,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2132,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2145,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UsageRequest) GetSplitBytes() uint64 {
@@ -2022,7 +2175,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2187,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2200,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardUsage) GetRange() *KeyRange {
@@ -2111,7 +2264,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2276,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2289,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Usage) GetShards() []*ShardUsage {
@@ -2163,7 +2316,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2328,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2341,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProposeRequest) GetPartition() uint32 {
@@ -2216,7 +2369,7 @@ type ProposeResult struct {
 
 func (x *ProposeResult) Reset() {
 	*x = ProposeResult{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2381,7 @@ func (x *ProposeResult) String() string {
 func (*ProposeResult) ProtoMessage() {}
 
 func (x *ProposeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2394,7 @@ func (x *ProposeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResult.ProtoReflect.Descriptor instead.
 func (*ProposeResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ProposeResult) GetError() *pb.Error {
@@ -2269,7 +2422,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2434,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2447,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Head) GetSequence() uint64 {
@@ -2326,7 +2479,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2491,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2504,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Vote) GetTerm() uint64 {
@@ -2396,7 +2549,7 @@ type BatchFilter struct {
 
 func (x *BatchFilter) Reset() {
 	*x = BatchFilter{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2561,7 @@ func (x *BatchFilter) String() string {
 func (*BatchFilter) ProtoMessage() {}
 
 func (x *BatchFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2574,7 @@ func (x *BatchFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchFilter.ProtoReflect.Descriptor instead.
 func (*BatchFilter) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BatchFilter) GetSequence() uint64 {
@@ -2465,7 +2618,7 @@ type ShardReads struct {
 
 func (x *ShardReads) Reset() {
 	*x = ShardReads{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2630,7 @@ func (x *ShardReads) String() string {
 func (*ShardReads) ProtoMessage() {}
 
 func (x *ShardReads) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2643,7 @@ func (x *ShardReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReads.ProtoReflect.Descriptor instead.
 func (*ShardReads) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardReads) GetRequests() []*pb.ReadRequest {
@@ -2518,7 +2671,7 @@ type SharedRanges struct {
 
 func (x *SharedRanges) Reset() {
 	*x = SharedRanges{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2683,7 @@ func (x *SharedRanges) String() string {
 func (*SharedRanges) ProtoMessage() {}
 
 func (x *SharedRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2696,7 @@ func (x *SharedRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedRanges.ProtoReflect.Descriptor instead.
 func (*SharedRanges) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SharedRanges) GetSequence() uint64 {
@@ -2572,7 +2725,7 @@ type SharedRange struct {
 
 func (x *SharedRange) Reset() {
 	*x = SharedRange{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2737,7 @@ func (x *SharedRange) String() string {
 func (*SharedRange) ProtoMessage() {}
 
 func (x *SharedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2750,7 @@ func (x *SharedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedRange.ProtoReflect.Descriptor instead.
 func (*SharedRange) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SharedRange) GetStart() []byte {
@@ -2633,7 +2786,7 @@ type CachePage struct {
 
 func (x *CachePage) Reset() {
 	*x = CachePage{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2798,7 @@ func (x *CachePage) String() string {
 func (*CachePage) ProtoMessage() {}
 
 func (x *CachePage) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2811,7 @@ func (x *CachePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachePage.ProtoReflect.Descriptor instead.
 func (*CachePage) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CachePage) GetRanges() []byte {
@@ -2684,7 +2837,7 @@ type ShardResults struct {
 
 func (x *ShardResults) Reset() {
 	*x = ShardResults{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2849,7 @@ func (x *ShardResults) String() string {
 func (*ShardResults) ProtoMessage() {}
 
 func (x *ShardResults) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2862,7 @@ func (x *ShardResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResults.ProtoReflect.Descriptor instead.
 func (*ShardResults) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardResults) GetResults() []*pb.ReadResult {
@@ -2737,7 +2890,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2902,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2915,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StreamRequest) GetKind() StreamRequest_Kind {
@@ -2832,7 +2985,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +2997,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +3010,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExportRequest) GetKind() ExportRequest_Kind {
@@ -2933,7 +3086,7 @@ type PinnedExtents struct {
 
 func (x *PinnedExtents) Reset() {
 	*x = PinnedExtents{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3098,7 @@ func (x *PinnedExtents) String() string {
 func (*PinnedExtents) ProtoMessage() {}
 
 func (x *PinnedExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3111,7 @@ func (x *PinnedExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedExtents.ProtoReflect.Descriptor instead.
 func (*PinnedExtents) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PinnedExtents) GetExtents() []*Extent {
@@ -2983,7 +3136,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3148,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3161,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -3063,7 +3216,7 @@ type InitResult struct {
 
 func (x *InitResult) Reset() {
 	*x = InitResult{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3228,7 @@ func (x *InitResult) String() string {
 func (*InitResult) ProtoMessage() {}
 
 func (x *InitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3241,7 @@ func (x *InitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResult.ProtoReflect.Descriptor instead.
 func (*InitResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *InitResult) GetIsNew() bool {
@@ -3110,7 +3263,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3275,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3288,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RecoverRequest) GetAreCopiesCurrent() bool {
@@ -3167,7 +3320,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[36]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3332,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[36]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3345,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ChangeRequest) GetAddAddresses() []string {
@@ -3272,7 +3425,7 @@ type SpreadRequest struct {
 
 func (x *SpreadRequest) Reset() {
 	*x = SpreadRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[37]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3437,7 @@ func (x *SpreadRequest) String() string {
 func (*SpreadRequest) ProtoMessage() {}
 
 func (x *SpreadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[37]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3450,7 @@ func (x *SpreadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpreadRequest.ProtoReflect.Descriptor instead.
 func (*SpreadRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SpreadRequest) GetRange() *KeyRange {
@@ -3334,7 +3487,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[38]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3346,7 +3499,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[38]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3359,7 +3512,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Description) GetTopology() *Topology {
@@ -3380,7 +3533,7 @@ var File_seqkv_cluster_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1eseqkv/cluster/v1/cluster.proto\x12\x10seqkv.cluster.v1\x1a\x18seqkv/wire/v1/bulk.proto\x1a\x18seqkv/wire/v1/wire.proto\"\xce\x01\n" +
+	"\x1eseqkv/cluster/v1/cluster.proto\x12\x10seqkv.cluster.v1\x1a\x18seqkv/wire/v1/bulk.proto\x1a\x18seqkv/wire/v1/wire.proto\"\xf6\x01\n" +
 	"\aProcess\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
@@ -3389,7 +3542,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\vis_log_only\x18\x04 \x01(\bR\tisLogOnly\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x1d\n" +
 	"\n" +
-	"read_group\x18\x06 \x01(\rR\treadGroup\x12!\n" +
+	"read_group\x18\x06 \x01(\rR\treadGroup\x12&\n" +
+	"\x0fis_storage_only\x18\a \x01(\bR\risStorageOnly\x12!\n" +
 	"\fis_balancing\x18\x14 \x01(\bR\visBalancing\"?\n" +
 	"\tPlacement\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x12\x18\n" +
@@ -3412,7 +3566,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x05Shard\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x129\n" +
 	"\tplacement\x18\x02 \x01(\v2\x1b.seqkv.cluster.v1.PlacementR\tplacement\x12!\n" +
-	"\fis_automatic\x18\x03 \x01(\bR\visAutomatic\"\xeb\x02\n" +
+	"\fis_automatic\x18\x03 \x01(\bR\visAutomatic\"\x8e\x03\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -3424,7 +3578,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"partitions\x12/\n" +
 	"\x06shards\x18\x06 \x03(\v2\x17.seqkv.cluster.v1.ShardR\x06shards\x12\x1b\n" +
 	"\tis_manual\x18\a \x01(\bR\bisManual\x12=\n" +
-	"\x1bhas_default_partition_count\x18\b \x01(\bR\x18hasDefaultPartitionCount\"V\n" +
+	"\x1bhas_default_partition_count\x18\b \x01(\bR\x18hasDefaultPartitionCount\x12!\n" +
+	"\fuses_digests\x18\t \x01(\bR\vusesDigests\"V\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
 	"\btopology\x18\x02 \x01(\v2\x1a.seqkv.cluster.v1.TopologyR\btopology\"\xc4\x01\n" +
@@ -3494,7 +3649,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\x12!\n" +
 	"\frestore_time\x18\x04 \x01(\x03R\vrestoreTime\x122\n" +
 	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\x124\n" +
-	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\"\x92\x0e\n" +
+	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\"\xe1\x0e\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3546,8 +3701,18 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x12table_read_latency\x18\x8e\x01 \x01(\x03R\x10tableReadLatency\x12'\n" +
 	"\x0fhas_slow_tables\x18\x8f\x01 \x01(\bR\rhasSlowTables\x12I\n" +
 	"\x0fstored_position\x18x \x01(\v2 .seqkv.cluster.v1.StoredPositionR\x0estoredPosition\x12%\n" +
-	"\x0eclient_version\x18y \x01(\x04R\rclientVersionB\x1a\n" +
-	"\x18_unreachable_shard_countJ\x04\b\"\x10#R\vqueue_delay\"\xe9\x01\n" +
+	"\x0eclient_version\x18y \x01(\x04R\rclientVersion\x12\x1a\n" +
+	"\bis_paced\x18\xaa\x01 \x01(\bR\aisPaced\x121\n" +
+	"\x06digest\x18\xab\x01 \x01(\v2\x18.seqkv.cluster.v1.DigestR\x06digestB\x1a\n" +
+	"\x18_unreachable_shard_countJ\x04\b\"\x10#R\vqueue_delay\"f\n" +
+	"\x06Digest\x12\x1f\n" +
+	"\vis_complete\x18\x01 \x01(\bR\n" +
+	"isComplete\x12;\n" +
+	"\areports\x18\x02 \x03(\v2!.seqkv.cluster.v1.ForwardedReportR\areports\"\x86\x01\n" +
+	"\x0fForwardedReport\x120\n" +
+	"\x06report\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ReportR\x06report\x12\x17\n" +
+	"\ais_live\x18\x02 \x01(\bR\x06isLive\x12(\n" +
+	"\x10has_same_extents\x18\x03 \x01(\bR\x0ehasSameExtents\"\xe9\x01\n" +
 	"\fReplayReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -3695,7 +3860,7 @@ func file_seqkv_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(Readiness)(0),          // 0: seqkv.cluster.v1.Readiness
 	(StreamRequest_Kind)(0), // 1: seqkv.cluster.v1.StreamRequest.Kind
@@ -3716,37 +3881,39 @@ var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(*ImportReport)(nil),    // 16: seqkv.cluster.v1.ImportReport
 	(*StoredPosition)(nil),  // 17: seqkv.cluster.v1.StoredPosition
 	(*Report)(nil),          // 18: seqkv.cluster.v1.Report
-	(*ReplayReport)(nil),    // 19: seqkv.cluster.v1.ReplayReport
-	(*UsageRequest)(nil),    // 20: seqkv.cluster.v1.UsageRequest
-	(*ShardUsage)(nil),      // 21: seqkv.cluster.v1.ShardUsage
-	(*Usage)(nil),           // 22: seqkv.cluster.v1.Usage
-	(*ProposeRequest)(nil),  // 23: seqkv.cluster.v1.ProposeRequest
-	(*ProposeResult)(nil),   // 24: seqkv.cluster.v1.ProposeResult
-	(*Head)(nil),            // 25: seqkv.cluster.v1.Head
-	(*Vote)(nil),            // 26: seqkv.cluster.v1.Vote
-	(*BatchFilter)(nil),     // 27: seqkv.cluster.v1.BatchFilter
-	(*ShardReads)(nil),      // 28: seqkv.cluster.v1.ShardReads
-	(*SharedRanges)(nil),    // 29: seqkv.cluster.v1.SharedRanges
-	(*SharedRange)(nil),     // 30: seqkv.cluster.v1.SharedRange
-	(*CachePage)(nil),       // 31: seqkv.cluster.v1.CachePage
-	(*ShardResults)(nil),    // 32: seqkv.cluster.v1.ShardResults
-	(*StreamRequest)(nil),   // 33: seqkv.cluster.v1.StreamRequest
-	(*ExportRequest)(nil),   // 34: seqkv.cluster.v1.ExportRequest
-	(*PinnedExtents)(nil),   // 35: seqkv.cluster.v1.PinnedExtents
-	(*InitRequest)(nil),     // 36: seqkv.cluster.v1.InitRequest
-	(*InitResult)(nil),      // 37: seqkv.cluster.v1.InitResult
-	(*RecoverRequest)(nil),  // 38: seqkv.cluster.v1.RecoverRequest
-	(*ChangeRequest)(nil),   // 39: seqkv.cluster.v1.ChangeRequest
-	(*SpreadRequest)(nil),   // 40: seqkv.cluster.v1.SpreadRequest
-	(*Description)(nil),     // 41: seqkv.cluster.v1.Description
-	(*pb.State)(nil),        // 42: seqkv.wire.v1.State
-	(*pb.Span)(nil),         // 43: seqkv.wire.v1.Span
-	(*pb.Guard)(nil),        // 44: seqkv.wire.v1.Guard
-	(*pb.BulkLoad)(nil),     // 45: seqkv.wire.v1.BulkLoad
-	(*pb.Error)(nil),        // 46: seqkv.wire.v1.Error
-	(*pb.ReadRequest)(nil),  // 47: seqkv.wire.v1.ReadRequest
-	(*pb.Row)(nil),          // 48: seqkv.wire.v1.Row
-	(*pb.ReadResult)(nil),   // 49: seqkv.wire.v1.ReadResult
+	(*Digest)(nil),          // 19: seqkv.cluster.v1.Digest
+	(*ForwardedReport)(nil), // 20: seqkv.cluster.v1.ForwardedReport
+	(*ReplayReport)(nil),    // 21: seqkv.cluster.v1.ReplayReport
+	(*UsageRequest)(nil),    // 22: seqkv.cluster.v1.UsageRequest
+	(*ShardUsage)(nil),      // 23: seqkv.cluster.v1.ShardUsage
+	(*Usage)(nil),           // 24: seqkv.cluster.v1.Usage
+	(*ProposeRequest)(nil),  // 25: seqkv.cluster.v1.ProposeRequest
+	(*ProposeResult)(nil),   // 26: seqkv.cluster.v1.ProposeResult
+	(*Head)(nil),            // 27: seqkv.cluster.v1.Head
+	(*Vote)(nil),            // 28: seqkv.cluster.v1.Vote
+	(*BatchFilter)(nil),     // 29: seqkv.cluster.v1.BatchFilter
+	(*ShardReads)(nil),      // 30: seqkv.cluster.v1.ShardReads
+	(*SharedRanges)(nil),    // 31: seqkv.cluster.v1.SharedRanges
+	(*SharedRange)(nil),     // 32: seqkv.cluster.v1.SharedRange
+	(*CachePage)(nil),       // 33: seqkv.cluster.v1.CachePage
+	(*ShardResults)(nil),    // 34: seqkv.cluster.v1.ShardResults
+	(*StreamRequest)(nil),   // 35: seqkv.cluster.v1.StreamRequest
+	(*ExportRequest)(nil),   // 36: seqkv.cluster.v1.ExportRequest
+	(*PinnedExtents)(nil),   // 37: seqkv.cluster.v1.PinnedExtents
+	(*InitRequest)(nil),     // 38: seqkv.cluster.v1.InitRequest
+	(*InitResult)(nil),      // 39: seqkv.cluster.v1.InitResult
+	(*RecoverRequest)(nil),  // 40: seqkv.cluster.v1.RecoverRequest
+	(*ChangeRequest)(nil),   // 41: seqkv.cluster.v1.ChangeRequest
+	(*SpreadRequest)(nil),   // 42: seqkv.cluster.v1.SpreadRequest
+	(*Description)(nil),     // 43: seqkv.cluster.v1.Description
+	(*pb.State)(nil),        // 44: seqkv.wire.v1.State
+	(*pb.Span)(nil),         // 45: seqkv.wire.v1.Span
+	(*pb.Guard)(nil),        // 46: seqkv.wire.v1.Guard
+	(*pb.BulkLoad)(nil),     // 47: seqkv.wire.v1.BulkLoad
+	(*pb.Error)(nil),        // 48: seqkv.wire.v1.Error
+	(*pb.ReadRequest)(nil),  // 49: seqkv.wire.v1.ReadRequest
+	(*pb.Row)(nil),          // 50: seqkv.wire.v1.Row
+	(*pb.ReadResult)(nil),   // 51: seqkv.wire.v1.ReadResult
 }
 var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: seqkv.cluster.v1.Partition.placement:type_name -> seqkv.cluster.v1.Placement
@@ -3756,7 +3923,7 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	5,  // 4: seqkv.cluster.v1.Topology.partitions:type_name -> seqkv.cluster.v1.Partition
 	7,  // 5: seqkv.cluster.v1.Topology.shards:type_name -> seqkv.cluster.v1.Shard
 	8,  // 6: seqkv.cluster.v1.Identity.topology:type_name -> seqkv.cluster.v1.Topology
-	42, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
+	44, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
 	8,  // 8: seqkv.cluster.v1.Snapshot.topology:type_name -> seqkv.cluster.v1.Topology
 	6,  // 9: seqkv.cluster.v1.Holdings.extents:type_name -> seqkv.cluster.v1.Extent
 	6,  // 10: seqkv.cluster.v1.Holdings.damaged_extents:type_name -> seqkv.cluster.v1.Extent
@@ -3767,46 +3934,49 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	14, // 15: seqkv.cluster.v1.PartialCopy.skipped:type_name -> seqkv.cluster.v1.Loss
 	13, // 16: seqkv.cluster.v1.Loss.rows:type_name -> seqkv.cluster.v1.KeyRange
 	13, // 17: seqkv.cluster.v1.Loss.outcomes:type_name -> seqkv.cluster.v1.KeyRange
-	43, // 18: seqkv.cluster.v1.ReplicaReport.decided_spans:type_name -> seqkv.wire.v1.Span
-	44, // 19: seqkv.cluster.v1.ReplicaReport.observed_record:type_name -> seqkv.wire.v1.Guard
+	45, // 18: seqkv.cluster.v1.ReplicaReport.decided_spans:type_name -> seqkv.wire.v1.Span
+	46, // 19: seqkv.cluster.v1.ReplicaReport.observed_record:type_name -> seqkv.wire.v1.Guard
 	6,  // 20: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
 	6,  // 21: seqkv.cluster.v1.StoredPosition.extents:type_name -> seqkv.cluster.v1.Extent
-	45, // 22: seqkv.cluster.v1.StoredPosition.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
+	47, // 22: seqkv.cluster.v1.StoredPosition.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
 	8,  // 23: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
-	42, // 24: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
+	44, // 24: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
 	15, // 25: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
 	6,  // 26: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
 	16, // 27: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
 	0,  // 28: seqkv.cluster.v1.Report.readiness:type_name -> seqkv.cluster.v1.Readiness
 	14, // 29: seqkv.cluster.v1.Report.loss:type_name -> seqkv.cluster.v1.Loss
-	19, // 30: seqkv.cluster.v1.Report.replays:type_name -> seqkv.cluster.v1.ReplayReport
+	21, // 30: seqkv.cluster.v1.Report.replays:type_name -> seqkv.cluster.v1.ReplayReport
 	17, // 31: seqkv.cluster.v1.Report.stored_position:type_name -> seqkv.cluster.v1.StoredPosition
-	6,  // 32: seqkv.cluster.v1.ReplayReport.extent:type_name -> seqkv.cluster.v1.Extent
-	13, // 33: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
-	21, // 34: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
-	46, // 35: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
-	42, // 36: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
-	25, // 37: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
-	27, // 38: seqkv.cluster.v1.Vote.filters:type_name -> seqkv.cluster.v1.BatchFilter
-	47, // 39: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
-	30, // 40: seqkv.cluster.v1.SharedRanges.ranges:type_name -> seqkv.cluster.v1.SharedRange
-	48, // 41: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
-	49, // 42: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
-	1,  // 43: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
-	6,  // 44: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
-	2,  // 45: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
-	6,  // 46: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
-	6,  // 47: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
-	6,  // 48: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
-	40, // 49: seqkv.cluster.v1.ChangeRequest.spread:type_name -> seqkv.cluster.v1.SpreadRequest
-	13, // 50: seqkv.cluster.v1.SpreadRequest.range:type_name -> seqkv.cluster.v1.KeyRange
-	8,  // 51: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
-	18, // 52: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	19, // 32: seqkv.cluster.v1.Report.digest:type_name -> seqkv.cluster.v1.Digest
+	20, // 33: seqkv.cluster.v1.Digest.reports:type_name -> seqkv.cluster.v1.ForwardedReport
+	18, // 34: seqkv.cluster.v1.ForwardedReport.report:type_name -> seqkv.cluster.v1.Report
+	6,  // 35: seqkv.cluster.v1.ReplayReport.extent:type_name -> seqkv.cluster.v1.Extent
+	13, // 36: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
+	23, // 37: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
+	48, // 38: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
+	44, // 39: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
+	27, // 40: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
+	29, // 41: seqkv.cluster.v1.Vote.filters:type_name -> seqkv.cluster.v1.BatchFilter
+	49, // 42: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
+	32, // 43: seqkv.cluster.v1.SharedRanges.ranges:type_name -> seqkv.cluster.v1.SharedRange
+	50, // 44: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
+	51, // 45: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
+	1,  // 46: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
+	6,  // 47: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
+	2,  // 48: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
+	6,  // 49: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
+	6,  // 50: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
+	6,  // 51: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
+	42, // 52: seqkv.cluster.v1.ChangeRequest.spread:type_name -> seqkv.cluster.v1.SpreadRequest
+	13, // 53: seqkv.cluster.v1.SpreadRequest.range:type_name -> seqkv.cluster.v1.KeyRange
+	8,  // 54: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
+	18, // 55: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_cluster_proto_init() }
@@ -3818,17 +3988,17 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[12].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[15].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[16].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[31].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[35].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[36].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[18].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[33].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[37].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_cluster_v1_cluster_proto_rawDesc), len(file_seqkv_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
