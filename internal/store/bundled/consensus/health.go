@@ -50,6 +50,8 @@ type peer struct {
 	claimedTerm uint64
 	// silences is its last report of how long each member has been silent.
 	silences []*logpb.Silence
+	// lateSources is its last report of the relays whose blocks it needs from the leader.
+	lateSources []uint32
 }
 
 type healthState struct {
@@ -162,13 +164,18 @@ func (r *replica) announceHealth() {
 		// The other followers count the leader's silence only while they hear a quorum.
 		interval = heartbeatTicks
 	}
-	if current := r.getLocalHealth(); current != r.announcedHealth || r.now-r.announceTick >= interval {
-		r.announcedHealth, r.announceTick = current, r.now
-		if r.recovery == nil || r.recovery.local != nil {
-			r.broadcast(&logpb.Message{
-				Kind: logpb.Kind_KIND_HEALTH, Silences: r.listSilences(), MembershipEntry: r.getMembershipEntry(),
-			})
-		}
+	if r.getLocalHealth() != r.announcedHealth || r.now-r.announceTick >= interval {
+		r.broadcastHealth()
+	}
+}
+
+func (r *replica) broadcastHealth() {
+	r.announcedHealth, r.announceTick = r.getLocalHealth(), r.now
+	if r.recovery == nil || r.recovery.local != nil {
+		r.broadcast(&logpb.Message{
+			Kind: logpb.Kind_KIND_HEALTH, Silences: r.listSilences(), MembershipEntry: r.getMembershipEntry(),
+			LateSources: r.listLateSources(),
+		})
 	}
 }
 

@@ -99,13 +99,7 @@ func (l *Log) call(input func(*replica) error) (err error) {
 // The entry is committed if and only if Apply delivers the returned index with the returned term.
 // After an error (ErrNotLeader, txn.ErrOverloaded, txn.ErrDiskFull) nothing was appended.
 func (l *Log) Propose(data []byte) (index, term uint64, err error) {
-	return l.propose(data, position{}, func(r *replica, data []byte) (position, error) { return r.propose(data, false) })
-}
-
-// ProposeDeferred is Propose for an entry that another will soon follow. It is sent and synced with the next entry that
-// is not deferred, or after up to timing.TickInterval.
-func (l *Log) ProposeDeferred(data []byte) (index, term uint64, err error) {
-	return l.propose(data, position{}, (*replica).proposeDeferred)
+	return l.ProposeBlock(data, nil, false)
 }
 
 // ProposeControl is Propose for entries that let the log drain, such as batches and lease updates.

@@ -36,6 +36,10 @@ func decodeMessage(body []byte) (*logpb.Message, error) {
 		if len(entry.Data) > MaxEntryBytes {
 			return nil, fmt.Errorf("entry has %d bytes, limit is %d", len(entry.Data), MaxEntryBytes)
 		}
+		if block := entry.Block; block != nil && (!isAppend(message) || entry.IsMembership ||
+			len(block.Header) != BlockHeaderBytes || len(block.Digest) != len(blockDigest{})) {
+			return nil, fmt.Errorf("message of kind %v has an invalid block reference", message.Kind)
+		}
 	}
 	return message, nil
 }
@@ -49,7 +53,11 @@ func getRaftType(message *logpb.Message) raftpb.MessageType {
 func isBulkMessage(message *logpb.Message) bool {
 	raftType := getRaftType(message)
 	return raftType == raftpb.MsgApp || raftType == raftpb.MsgSnap || message.Kind == logpb.Kind_KIND_FETCH_REPLY ||
-		message.Kind == logpb.Kind_KIND_SYNCED
+		message.Kind == logpb.Kind_KIND_SYNCED || message.Kind == logpb.Kind_KIND_BLOCK
+}
+
+func isAppend(message *logpb.Message) bool {
+	return message.Kind == logpb.Kind_KIND_RAFT && getRaftType(message) == raftpb.MsgApp
 }
 
 func hasPlaceholders(message *logpb.Message) bool {

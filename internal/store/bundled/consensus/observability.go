@@ -27,6 +27,14 @@ var (
 	backlogWaits = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "seqkv_log_backlog_waits_total", Help: "Answers that the leader delayed because its disk was behind.",
 	}, []string{"group"})
+	blockHits = metrics.NewCounter("seqkv_log_block_hits_total",
+		"Entries that this follower had from their relay when the leader's reference arrived.")
+	blockFetches = metrics.NewCounter("seqkv_log_block_fetches_total",
+		"Entries that this follower has asked the leader for, because it had only the reference.")
+	referencedBytes = metrics.NewCounter("seqkv_log_referenced_bytes_total",
+		"Bytes of entries that this leader has replaced by references, over all followers.")
+	appendedBytes = metrics.NewCounter("seqkv_log_sent_entry_bytes_total",
+		"Bytes of entries that this leader has sent in appends and after fetches of blocks, over all followers.")
 	replicaLag = newGauge("seqkv_log_replica_lag_entries",
 		"Entries that a member has not synced. Reported by the leader.", "member")
 	applyLag       = newGauge("seqkv_log_apply_lag_entries", "Committed entries that this replica has not applied.")

@@ -32,7 +32,7 @@ type outgoingMessage struct {
 }
 
 // replica is the protocol as a deterministic state machine. Its inputs are receive, tick,
-// observeDisconnect, finishBatch and the clients' requests. Its outputs are outbox, finishedReads,
+// observeDisconnect, finishBatch, receiveBlock and the clients' requests. Its outputs are outbox, finishedReads,
 // takeBatch and commit. It does no I/O, reads no clock and is not safe for concurrent use.
 type replica struct {
 	name, address string
@@ -77,6 +77,8 @@ type replica struct {
 	deferral
 	pairCommit
 	demotion
+	blockSender
+	blockReceiver
 
 	outbox        []outgoingMessage
 	finishedReads []finishedRead
@@ -161,8 +163,16 @@ func (r *replica) receive(address string, message *logpb.Message) {
 	}
 	r.observeHealth(address, health(message.Health))
 	if known := r.peers[address]; known != nil && message.Kind == logpb.Kind_KIND_HEALTH {
-		known.silences = message.Silences
+		known.silences, known.lateSources = message.Silences, message.LateSources
 	}
+	if !r.holdForBlocks(address, message) {
+		r.handleMessage(address, message)
+	}
+	r.advance()
+}
+
+// handleMessage requires that every entry of message has its data.
+func (r *replica) handleMessage(address string, message *logpb.Message) {
 	if entry := message.MembershipEntry; entry != nil && r.recovery == nil {
 		r.observeCommitted(position{term: entry.Term, index: entry.Index})
 	}
@@ -171,6 +181,8 @@ func (r *replica) receive(address string, message *logpb.Message) {
 		r.handleProbe(address, message)
 	case message.Kind == logpb.Kind_KIND_FETCH:
 		r.handleFetch(address, message)
+	case message.Kind == logpb.Kind_KIND_FETCH_BLOCKS:
+		r.handleBlockFetch(address, message)
 	case r.recovery != nil:
 		r.receiveInRecovery(address, message)
 	case message.Kind == logpb.Kind_KIND_RAFT:
@@ -185,7 +197,6 @@ func (r *replica) receive(address string, message *logpb.Message) {
 	default:
 		r.handleReadMessage(address, message)
 	}
-	r.advance()
 }
 
 func (r *replica) handleRaftMessage(address string, message *logpb.Message) {
@@ -240,6 +251,8 @@ func (r *replica) raiseTerm(term uint64) {
 func (r *replica) tick() {
 	r.now++
 	r.releaseDeferred()
+	r.copies.expire(r.now, referenceTicks)
+	r.tickBlocks()
 	if r.recovery != nil {
 		r.tickRecovery()
 	} else {
@@ -254,6 +267,7 @@ func (r *replica) observeDisconnect(address string) {
 	if known := r.peers[address]; known != nil {
 		known.isConnected = false
 	}
+	r.dropHeldMessages(address)
 	if r.recovery != nil {
 		r.abandonSource(address)
 	} else {
@@ -375,6 +389,7 @@ func (r *replica) sendRaftMessage(message *raftpb.Message, isCommitOnly bool) {
 	if !r.isSendSuspended {
 		encoded := encodeRaftMessage(message)
 		encoded.IsCommitOnly = isCommitOnly
+		r.insertReferences(r.addresses[message.GetTo()], encoded)
 		r.send(r.addresses[message.GetTo()], encoded)
 	}
 	if message.GetType() == raftpb.MsgSnap {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -21,13 +22,12 @@ func addsRows(entry txn.Entry) bool {
 
 // newEntryProposer returns the function that appends expanded, or its compressed form or first fragment. That
 // function requires r.mutex.
-func (r *Replica) newEntryProposer(expanded record) proposeFunc {
+func (r *Replica) newEntryProposer(expanded record) proposeFunc { return r.newBlockProposer(expanded, nil) }
+
+// newBlockProposer is newEntryProposer for a record with copies, which may be nil.
+func (r *Replica) newBlockProposer(expanded record, copies *consensus.Copies) proposeFunc {
 	return func(data []byte) (uint64, uint64, error) {
-		propose := r.Log.Propose
-		if r.canDefer(expanded) {
-			propose = r.Log.ProposeDeferred
-		}
-		logIndex, term, err := propose(data)
+		logIndex, term, err := r.Log.ProposeBlock(data, copies, r.canDefer(expanded))
 		if !errors.Is(err, txn.ErrDiskFull) || expanded.getKind() != recordEntries || r.config.Directory.IsExhausted() {
 			return logIndex, term, err
 		}

@@ -92,7 +92,7 @@ func (p *proposer) send(item *proposal, caller *wire.Caller, done resultFunc) er
 			// The log owns the bytes of an earlier attempt.
 			data = slices.Clone(data)
 		}
-		return local.propose(data, done)
+		return local.propose(data, nil, done)
 	case caller != nil:
 		item.sendCount++
 		request := &clusterpb.ProposeRequest{Partition: p.leader.Partition, Record: item.data}
@@ -193,7 +193,7 @@ func (s *Set) ServePropose(conn *wire.Conn, frame wire.Frame) error {
 	if err != nil {
 		return err
 	}
-	err = local.propose(request.Record, func(state *pb.State, err error) {
+	err = local.propose(request.Record, nil, func(state *pb.State, err error) {
 		frame.Release()
 		conn.Reply(frame, &clusterpb.ProposeResult{State: state, Error: wire.EncodeError(err)}, nil)
 	})

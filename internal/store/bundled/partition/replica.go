@@ -266,8 +266,8 @@ func (r *Replica) failProposed(isLost func(*proposedRecord) bool) {
 }
 
 // propose stamps data, which it then owns, and appends it. After an error nothing was appended and
-// done is not called. done never runs on the calling goroutine.
-func (r *Replica) propose(data record, done resultFunc) error {
+// done is not called. done never runs on the calling goroutine. copies may be nil.
+func (r *Replica) propose(data record, copies *consensus.Copies, done resultFunc) error {
 	// A record that does not decode would stop every replica.
 	message, err := data.decode()
 	if err != nil {
@@ -311,7 +311,7 @@ func (r *Replica) propose(data record, done resultFunc) error {
 		}
 	}
 	if expanded.getKind() == recordEntries {
-		propose = r.newEntryProposer(expanded)
+		propose = r.newBlockProposer(expanded, copies)
 	} else if guard := batch.GetGuard(); guard != nil {
 		propose = func(data []byte) (uint64, uint64, error) { return r.Log.ProposeAfter(data, guard.Index, guard.Term) }
 	}

@@ -29,7 +29,7 @@ const (
 	Kind_KIND_UNSPECIFIED Kind = 0
 	// A raftpb.Message of type raft_type.
 	Kind_KIND_RAFT Kind = 1
-	// Carries only health, silences and membership_entry.
+	// Carries only health, silences, membership_entry and late_sources.
 	Kind_KIND_HEALTH Kind = 2
 	// The leader of term has stepped down.
 	Kind_KIND_RESIGN Kind = 3
@@ -50,6 +50,9 @@ const (
 	// The leader of term has synced its log through index, and is a quorum with the member to. From
 	// cluster version 4.
 	Kind_KIND_SYNCED Kind = 13
+	// A follower asks for the data of missing_blocks. Each reply has the one entry after index.
+	Kind_KIND_FETCH_BLOCKS Kind = 14
+	Kind_KIND_BLOCK        Kind = 15
 )
 
 // Enum value maps for Kind.
@@ -69,6 +72,8 @@ var (
 		11: "KIND_FETCH_REPLY",
 		12: "KIND_BOOTSTRAP",
 		13: "KIND_SYNCED",
+		14: "KIND_FETCH_BLOCKS",
+		15: "KIND_BLOCK",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":   0,
@@ -85,6 +90,8 @@ var (
 		"KIND_FETCH_REPLY":   11,
 		"KIND_BOOTSTRAP":     12,
 		"KIND_SYNCED":        13,
+		"KIND_FETCH_BLOCKS":  14,
+		"KIND_BLOCK":         15,
 	}
 )
 
@@ -400,8 +407,10 @@ type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// If set, data is a raftpb.ConfChange whose context is a Membership.
-	IsMembership  bool   `protobuf:"varint,2,opt,name=is_membership,json=isMembership,proto3" json:"is_membership,omitempty"`
-	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	IsMembership bool   `protobuf:"varint,2,opt,name=is_membership,json=isMembership,proto3" json:"is_membership,omitempty"`
+	Data         []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// In an append, from cluster version 6: a relay has sent this entry to the receiver too. data may then be empty.
+	Block         *BlockReference `protobuf:"bytes,4,opt,name=block,proto3" json:"block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +466,77 @@ func (x *Entry) GetData() []byte {
 	return nil
 }
 
+func (x *Entry) GetBlock() *BlockReference {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+// BlockReference identifies all bytes of an entry.
+type BlockReference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 16 bytes, which the leader may have changed.
+	Header []byte `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// SHA-256 of the other bytes.
+	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Identifies the relay.
+	Source        uint32 `protobuf:"fixed32,3,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockReference) Reset() {
+	*x = BlockReference{}
+	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockReference) ProtoMessage() {}
+
+func (x *BlockReference) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockReference.ProtoReflect.Descriptor instead.
+func (*BlockReference) Descriptor() ([]byte, []int) {
+	return file_seqkv_raftlog_v1_raftlog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BlockReference) GetHeader() []byte {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *BlockReference) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *BlockReference) GetSource() uint32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -467,7 +547,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[5]
+	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +559,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[5]
+	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +572,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_seqkv_raftlog_v1_raftlog_proto_rawDescGZIP(), []int{5}
+	return file_seqkv_raftlog_v1_raftlog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Position) GetIndex() uint64 {
@@ -520,7 +600,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[6]
+	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +612,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[6]
+	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +625,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_seqkv_raftlog_v1_raftlog_proto_rawDescGZIP(), []int{6}
+	return file_seqkv_raftlog_v1_raftlog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Silence) GetMemberId() uint64 {
@@ -614,13 +694,17 @@ type Message struct {
 	Silences []*Silence `protobuf:"bytes,40,rep,name=silences,proto3" json:"silences,omitempty"`
 	// In KIND_HEALTH and KIND_PROBE: the entry that established the sender's committed membership.
 	MembershipEntry *Position `protobuf:"bytes,41,opt,name=membership_entry,json=membershipEntry,proto3" json:"membership_entry,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In KIND_FETCH_BLOCKS: entries whose references the sender could not resolve.
+	MissingBlocks []*Position `protobuf:"bytes,60,rep,name=missing_blocks,json=missingBlocks,proto3" json:"missing_blocks,omitempty"`
+	// In KIND_HEALTH: the BlockReference.source of each relay whose blocks reach the sender after their references.
+	LateSources   []uint32 `protobuf:"fixed32,61,rep,packed,name=late_sources,json=lateSources,proto3" json:"late_sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[7]
+	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +716,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[7]
+	mi := &file_seqkv_raftlog_v1_raftlog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +729,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_seqkv_raftlog_v1_raftlog_proto_rawDescGZIP(), []int{7}
+	return file_seqkv_raftlog_v1_raftlog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Message) GetKind() Kind {
@@ -872,6 +956,20 @@ func (x *Message) GetMembershipEntry() *Position {
 	return nil
 }
 
+func (x *Message) GetMissingBlocks() []*Position {
+	if x != nil {
+		return x.MissingBlocks
+	}
+	return nil
+}
+
+func (x *Message) GetLateSources() []uint32 {
+	if x != nil {
+		return x.LateSources
+	}
+	return nil
+}
+
 var File_seqkv_raftlog_v1_raftlog_proto protoreflect.FileDescriptor
 
 const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
@@ -901,17 +999,22 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x04 \x01(\v2\x1c.seqkv.raftlog.v1.MembershipR\n" +
 	"membership\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"T\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\x8c\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12#\n" +
 	"\ris_membership\x18\x02 \x01(\bR\fisMembership\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"4\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x126\n" +
+	"\x05block\x18\x04 \x01(\v2 .seqkv.raftlog.v1.BlockReferenceR\x05block\"X\n" +
+	"\x0eBlockReference\x12\x16\n" +
+	"\x06header\x18\x01 \x01(\fR\x06header\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\aR\x06source\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"<\n" +
 	"\aSilence\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x14\n" +
-	"\x05ticks\x18\x02 \x01(\x03R\x05ticks\"\xf6\b\n" +
+	"\x05ticks\x18\x02 \x01(\x03R\x05ticks\"\xdc\t\n" +
 	"\aMessage\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seqkv.raftlog.v1.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x16\n" +
@@ -948,8 +1051,10 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\vfetch_bytes\x18\x1f \x01(\rR\n" +
 	"fetchBytes\x125\n" +
 	"\bsilences\x18( \x03(\v2\x19.seqkv.raftlog.v1.SilenceR\bsilences\x12E\n" +
-	"\x10membership_entry\x18) \x01(\v2\x1a.seqkv.raftlog.v1.PositionR\x0fmembershipEntryB\x15\n" +
-	"\x13_are_copies_current*\x8c\x02\n" +
+	"\x10membership_entry\x18) \x01(\v2\x1a.seqkv.raftlog.v1.PositionR\x0fmembershipEntry\x12A\n" +
+	"\x0emissing_blocks\x18< \x03(\v2\x1a.seqkv.raftlog.v1.PositionR\rmissingBlocks\x12!\n" +
+	"\flate_sources\x18= \x03(\aR\vlateSourcesB\x15\n" +
+	"\x13_are_copies_current*\xb3\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_RAFT\x10\x01\x12\x0f\n" +
@@ -967,7 +1072,10 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\x12\x14\n" +
 	"\x10KIND_FETCH_REPLY\x10\v\x12\x12\n" +
 	"\x0eKIND_BOOTSTRAP\x10\f\x12\x0f\n" +
-	"\vKIND_SYNCED\x10\rB?Z=github.com/seqkv/seqkv/internal/store/bundled/consensus/logpbb\x06proto3"
+	"\vKIND_SYNCED\x10\r\x12\x15\n" +
+	"\x11KIND_FETCH_BLOCKS\x10\x0e\x12\x0e\n" +
+	"\n" +
+	"KIND_BLOCK\x10\x0fB?Z=github.com/seqkv/seqkv/internal/store/bundled/consensus/logpbb\x06proto3"
 
 var (
 	file_seqkv_raftlog_v1_raftlog_proto_rawDescOnce sync.Once
@@ -982,34 +1090,37 @@ func file_seqkv_raftlog_v1_raftlog_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_raftlog_v1_raftlog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seqkv_raftlog_v1_raftlog_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_seqkv_raftlog_v1_raftlog_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_seqkv_raftlog_v1_raftlog_proto_goTypes = []any{
-	(Kind)(0),          // 0: seqkv.raftlog.v1.Kind
-	(*LinkHello)(nil),  // 1: seqkv.raftlog.v1.LinkHello
-	(*Member)(nil),     // 2: seqkv.raftlog.v1.Member
-	(*Membership)(nil), // 3: seqkv.raftlog.v1.Membership
-	(*Snapshot)(nil),   // 4: seqkv.raftlog.v1.Snapshot
-	(*Entry)(nil),      // 5: seqkv.raftlog.v1.Entry
-	(*Position)(nil),   // 6: seqkv.raftlog.v1.Position
-	(*Silence)(nil),    // 7: seqkv.raftlog.v1.Silence
-	(*Message)(nil),    // 8: seqkv.raftlog.v1.Message
+	(Kind)(0),              // 0: seqkv.raftlog.v1.Kind
+	(*LinkHello)(nil),      // 1: seqkv.raftlog.v1.LinkHello
+	(*Member)(nil),         // 2: seqkv.raftlog.v1.Member
+	(*Membership)(nil),     // 3: seqkv.raftlog.v1.Membership
+	(*Snapshot)(nil),       // 4: seqkv.raftlog.v1.Snapshot
+	(*Entry)(nil),          // 5: seqkv.raftlog.v1.Entry
+	(*BlockReference)(nil), // 6: seqkv.raftlog.v1.BlockReference
+	(*Position)(nil),       // 7: seqkv.raftlog.v1.Position
+	(*Silence)(nil),        // 8: seqkv.raftlog.v1.Silence
+	(*Message)(nil),        // 9: seqkv.raftlog.v1.Message
 }
 var file_seqkv_raftlog_v1_raftlog_proto_depIdxs = []int32{
 	2,  // 0: seqkv.raftlog.v1.Membership.members:type_name -> seqkv.raftlog.v1.Member
 	2,  // 1: seqkv.raftlog.v1.Membership.previous_voters:type_name -> seqkv.raftlog.v1.Member
 	3,  // 2: seqkv.raftlog.v1.Snapshot.membership:type_name -> seqkv.raftlog.v1.Membership
-	0,  // 3: seqkv.raftlog.v1.Message.kind:type_name -> seqkv.raftlog.v1.Kind
-	5,  // 4: seqkv.raftlog.v1.Message.entries:type_name -> seqkv.raftlog.v1.Entry
-	4,  // 5: seqkv.raftlog.v1.Message.snapshot:type_name -> seqkv.raftlog.v1.Snapshot
-	3,  // 6: seqkv.raftlog.v1.Message.memberships:type_name -> seqkv.raftlog.v1.Membership
-	6,  // 7: seqkv.raftlog.v1.Message.next_fetches:type_name -> seqkv.raftlog.v1.Position
-	7,  // 8: seqkv.raftlog.v1.Message.silences:type_name -> seqkv.raftlog.v1.Silence
-	6,  // 9: seqkv.raftlog.v1.Message.membership_entry:type_name -> seqkv.raftlog.v1.Position
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 3: seqkv.raftlog.v1.Entry.block:type_name -> seqkv.raftlog.v1.BlockReference
+	0,  // 4: seqkv.raftlog.v1.Message.kind:type_name -> seqkv.raftlog.v1.Kind
+	5,  // 5: seqkv.raftlog.v1.Message.entries:type_name -> seqkv.raftlog.v1.Entry
+	4,  // 6: seqkv.raftlog.v1.Message.snapshot:type_name -> seqkv.raftlog.v1.Snapshot
+	3,  // 7: seqkv.raftlog.v1.Message.memberships:type_name -> seqkv.raftlog.v1.Membership
+	7,  // 8: seqkv.raftlog.v1.Message.next_fetches:type_name -> seqkv.raftlog.v1.Position
+	8,  // 9: seqkv.raftlog.v1.Message.silences:type_name -> seqkv.raftlog.v1.Silence
+	7,  // 10: seqkv.raftlog.v1.Message.membership_entry:type_name -> seqkv.raftlog.v1.Position
+	7,  // 11: seqkv.raftlog.v1.Message.missing_blocks:type_name -> seqkv.raftlog.v1.Position
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_raftlog_v1_raftlog_proto_init() }
@@ -1017,14 +1128,14 @@ func file_seqkv_raftlog_v1_raftlog_proto_init() {
 	if File_seqkv_raftlog_v1_raftlog_proto != nil {
 		return
 	}
-	file_seqkv_raftlog_v1_raftlog_proto_msgTypes[7].OneofWrappers = []any{}
+	file_seqkv_raftlog_v1_raftlog_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_raftlog_v1_raftlog_proto_rawDesc), len(file_seqkv_raftlog_v1_raftlog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
