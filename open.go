@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"os"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/frontend/convert"
@@ -13,11 +14,20 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
+const (
+	relayVariable = "SEQKV_RELAY"
+	noRelay       = "none"
+)
+
 // Config configures [Open]. Only StoreAddresses is required.
 type Config struct {
 	// StoreAddresses are host:port addresses of store processes. The node learns the others. Most of them
 	// must belong to the cluster, but may be down.
 	StoreAddresses []string
+	// RelayAddress is the host:port of a `seqkv relay` on this machine, which saves each transaction two round trips.
+	// While that cannot serve, the node uses the store processes. The default is the variable SEQKV_RELAY, and
+	// "none" means no relay.
+	RelayAddress string
 	// Name identifies this node in status reports and logs. The default is hostname-pid.
 	Name string
 
@@ -96,12 +106,19 @@ func (c *Config) newNodeConfig() (node.Config, error) {
 			return config, ErrInvalidArgument.Withf("store address is %q, expected host:port", address)
 		}
 	}
+	if address := cmp.Or(c.RelayAddress, os.Getenv(relayVariable), noRelay); address != noRelay {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return config, ErrInvalidArgument.Withf("Config.RelayAddress or %s is %q, expected host:port or %q",
+				relayVariable, address, noRelay)
+		}
+		config.RelayAddress = address
+	}
 	if c.TLSDirectory != "" {
 		identity, err := security.LoadIdentity(c.TLSDirectory)
 		if err != nil {
 			return config, ErrInvalidArgument.Withf("cannot load TLS directory: %w", err)
 		}
-		config.ClientTLS = identity.NewPeerClientConfig()
+		config.ClientTLS, config.RelayTLS = identity.NewPeerClientConfig(), identity.NewRelayClientConfig()
 	}
 	return config, nil
 }

@@ -170,7 +170,7 @@ func TestReportsAreMerged(t *testing.T) {
 			Stages: []*seqkvv1.Top_Stage{{Name: "commit", P99Seconds: 2}, {Name: "read", Process: process, P99Seconds: p99Seconds}},
 		}
 	}
-	top := mergeReports([]*seqkvv1.Top{newReport("fast", 1, "a"), nil, newReport("slow", 3, "b")}, 1)
+	top := MergeReports([]*seqkvv1.Top{newReport("fast", 1, "a"), nil, newReport("slow", 3, "b")}, 1)
 	require.Equal(t, rateTable{"shared": {measureReads: 4}, "large": {measureBytes: 2}}, newRateTable(top.Keys))
 	require.Len(t, top.Stages, 2)
 	require.Equal(t, "slow", top.Stages[0].Process)

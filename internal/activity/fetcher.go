@@ -74,7 +74,7 @@ func (f *Fetcher) FetchTop(ctx context.Context, view *pb.View, request Request) 
 	if len(errs) > 0 && !slices.Contains(errs, nil) {
 		return nil, txn.AsError(errs[0])
 	}
-	top := mergeReports(reports, cmp.Or(request.Limit, DefaultLimit))
+	top := MergeReports(reports, cmp.Or(request.Limit, DefaultLimit))
 	for index, err := range errs {
 		if err != nil {
 			top.Warnings = append(top.Warnings, fmt.Sprintf("the requests to store %s are omitted: %v", addresses[index], err))
@@ -98,16 +98,17 @@ func (f *Fetcher) fetchReport(ctx context.Context, address string, prefix []byte
 	return report, nil
 }
 
-// mergeReports skips nil reports. Of each stage it keeps the slowest process.
-func mergeReports(reports []*seqkvv1.Top, limit int) *seqkvv1.Top {
+// MergeReports skips nil reports. Of each stage it keeps the slowest process.
+func MergeReports(reports []*seqkvv1.Top, limit int) *seqkvv1.Top {
 	keys, prefixes := rateTable{}, rateTable{}
+	var warnings []string
 	var stages []*seqkvv1.Top_Stage
 	for _, report := range reports {
 		keys.addRows(report.GetKeys())
 		prefixes.addRows(report.GetPrefixes())
-		stages = append(stages, report.GetStages()...)
+		stages, warnings = append(stages, report.GetStages()...), append(warnings, report.GetWarnings()...)
 	}
-	top := &seqkvv1.Top{Keys: keys.selectBusiest(limit), Prefixes: prefixes.selectBusiest(limit)}
+	top := &seqkvv1.Top{Keys: keys.selectBusiest(limit), Prefixes: prefixes.selectBusiest(limit), Warnings: warnings}
 	slices.SortStableFunc(stages, func(a, b *seqkvv1.Top_Stage) int { return cmp.Compare(b.P99Seconds, a.P99Seconds) })
 	for _, stage := range stages {
 		if !slices.ContainsFunc(top.Stages, func(slower *seqkvv1.Top_Stage) bool { return slower.Name == stage.Name }) {

@@ -53,6 +53,8 @@ func newNodeCommand(app *application) *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&config.StoreAddresses, "stores", nil, "addresses of store processes (required)")
 	flags.StringVar(&config.Name, "name", "", "process name in status reports (default hostname-pid)")
+	flags.StringVar(&config.RelayAddress, "relay", "", "address of this host's 'seqkv relay', \""+embeddedRelay+
+		"\" for one in this process, or \"none\" (default \""+embeddedRelay+"\", unless all --stores are on loopback)")
 	flags.StringVar(&listenAddress, "listen", defaultEndpoint, "address of the API")
 	flags.StringVar(&respAddress, "resp-listen", "",
 		"address of the Redis protocol, for client libraries (default off)")
@@ -115,6 +117,11 @@ func (app *application) runNode(
 	if app.ownsProcess && config.MaxProcs == 0 {
 		go platform.GovernProcs(ctx)
 	}
+	stopRelay, err := app.startEmbeddedRelay(ctx, &config)
+	if err != nil {
+		return err
+	}
+	defer stopRelay()
 	db, err := openWithRetry(ctx, config)
 	if db == nil {
 		return err

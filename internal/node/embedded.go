@@ -11,6 +11,7 @@ import (
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/timing"
+	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -49,7 +50,7 @@ type EmbeddedConfig struct {
 
 // Embedded is a node inside a store process that takes no transactions and only stands for the
 // lease. Among candidates of equal priority the one nearest to the commit
-// log is preferred, where a batch needs no hop to reach it. It implements server.LocalNode.
+// log is preferred, where a batch needs no hop to reach it. It implements relay.LocalNode.
 type Embedded struct {
 	*candidacy
 	config EmbeddedConfig
@@ -72,7 +73,7 @@ func NewEmbedded(config EmbeddedConfig) *Embedded {
 	return e
 }
 
-// ObserveView implements server.LocalNode.
+// ObserveView implements relay.LocalNode.
 func (e *Embedded) ObserveView(view *pb.View) {
 	e.candidacy.ObserveView(view)
 	e.mutex.Lock()
@@ -80,7 +81,7 @@ func (e *Embedded) ObserveView(view *pb.View) {
 	e.view = view
 }
 
-// GetCandidate implements server.LocalNode.
+// GetCandidate implements relay.LocalNode.
 func (e *Embedded) GetCandidate(isAvoided bool) *pb.Candidate {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -102,6 +103,9 @@ func (e *Embedded) GetCandidate(isAvoided bool) *pb.Candidate {
 	}
 	return e.candidate
 }
+
+// GetPublisher implements relay.LocalNode.
+func (e *Embedded) GetPublisher() *verdict.Publisher { return e.publisher }
 
 func (e *Embedded) getPlacement() pb.Candidate_Placement {
 	switch address := e.config.Address; {

@@ -30,9 +30,12 @@ type Config struct {
 	// Name appears in status reports and logs. The default is the host name and process ID.
 	Name           string
 	StoreAddresses []string
+	// RelayAddress, if set, is the relay of this host.
+	RelayAddress string
 	// Priority orders the candidates for the lease. Zero excludes this node.
-	Priority  uint32
-	ClientTLS *tls.Config
+	Priority uint32
+	// ClientTLS and RelayTLS are those of wire.Endpoint.
+	ClientTLS, RelayTLS *tls.Config
 	// AdmissionTimeout limits the wait for admission. The default is txn.RefusalDelay.
 	AdmissionTimeout time.Duration
 	// OnSequencing, if set, is told whether this node is the standby or holder of the lease.
@@ -61,18 +64,21 @@ type Node struct {
 	closeOnce sync.Once
 }
 
+// GetDefaultName returns the host name and the process ID.
+func GetDefaultName() string {
+	host, _ := os.Hostname()
+	return fmt.Sprintf("%s-%d", cmp.Or(host, "node"), os.Getpid())
+}
+
 // Open starts a node and returns once it is connected to a store process.
 func Open(ctx context.Context, config Config) (*Node, error) {
-	if config.Name == "" {
-		host, _ := os.Hostname()
-		config.Name = fmt.Sprintf("%s-%d", cmp.Or(host, "node"), os.Getpid())
-	}
+	config.Name = cmp.Or(config.Name, GetDefaultName())
 	n := &Node{
 		origin: newOrigin(), lookups: newLookupQueue(),
 		fallbackResends: rate.NewLimiter(fallbackResendRate, fallbackResendRate),
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	endpoint := &wire.Endpoint{Name: config.Name, ClientTLS: config.ClientTLS}
+	endpoint := &wire.Endpoint{Name: config.Name, ClientTLS: config.ClientTLS, RelayTLS: config.RelayTLS}
 	n.top = activity.NewFetcher(endpoint)
 	n.candidacy = newCandidacy(endpoint, n.origin, sequencer.Config{
 		OpenLog: func() sequencer.Log { return n.store.OpenLog() }, OnSequencing: config.OnSequencing,
@@ -80,7 +86,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	n.limiter = flow.NewLimiter(cmp.Or(config.AdmissionTimeout, txn.RefusalDelay),
 		func(latency time.Duration) flow.Delays { return n.store.MeasureQueues(latency) })
 	n.store = client.New(client.Config{
-		Endpoint: endpoint, Addresses: config.StoreAddresses, Verdicts: verdictHandler{n},
+		Endpoint: endpoint, Addresses: config.StoreAddresses, RelayAddress: config.RelayAddress, Verdicts: verdictHandler{n},
 		OnOffer: n.candidacy.AcceptOffer, OnView: n.candidacy.ObserveView, Wakeups: &n.limiter.Wakeups,
 	})
 	if err := n.store.Start(ctx); err != nil {

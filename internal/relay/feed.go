@@ -18,7 +18,7 @@ func (s *session) handleChanges(frame wire.Frame) error {
 	}
 	s.isArchiver.Store(true)
 	return startStream(s, frame, func(ctx context.Context, emit func(*pb.ChangeBatch) error) error {
-		return store.StreamChangeBatches(ctx, s.server.backend, request.AfterSequence, emit)
+		return store.StreamChangeBatches(ctx, s.server.store, request.AfterSequence, emit)
 	})
 }
 

@@ -19,7 +19,7 @@ func (s *Server) raiseClusterVersion(ctx context.Context) {
 		}
 		if view != nil {
 			attemptContext, cancel := context.WithTimeout(ctx, timing.AttemptTimeout)
-			_, _ = s.backend.Update(attemptContext,
+			_, _ = s.store.Update(attemptContext,
 				&pb.Update{Kind: pb.Update_KIND_FINALIZE, ClusterVersion: wire.MinVersion})
 			cancel()
 		}

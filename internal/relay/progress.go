@@ -49,7 +49,7 @@ func (p *progressTracker) observeState(state *pb.State) (batchAge, entryAge time
 // getStatus returns the status of the backend, with a warning if entries are queued and none is being decided.
 func (s *Server) getStatus(ctx context.Context) *pb.StoreStatus {
 	for start := time.Now(); ; {
-		status := s.backend.GetStatus(ctx)
+		status := s.store.GetStatus(ctx)
 		batchAge, entryAge := s.progress.observeState(status.State)
 		if status.QueueDepth == 0 || entryAge < txn.MaxQueueWait {
 			return status

@@ -40,7 +40,7 @@ func TestStatusWarnsOfAQueueWithoutProgress(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				s := &Server{backend: &scriptedBackend{start: time.Now(), describe: c.describe}}
+				s := &Server{store: &scriptedBackend{start: time.Now(), describe: c.describe}}
 				require.Empty(t, s.getStatus(t.Context()).Warnings)
 				time.Sleep(statusSecond * time.Second)
 				warnings := s.getStatus(t.Context()).Warnings

@@ -136,7 +136,7 @@ func (s *session) handlePurge(frame wire.Frame) error {
 		if err != nil {
 			return err
 		}
-		s.purge = &purgeRun{purge: s.server.backend.NewPurge(erasure), idle: make(chan struct{}, 1), results: make(chan error, 1)}
+		s.purge = &purgeRun{purge: s.server.store.NewPurge(erasure), idle: make(chan struct{}, 1), results: make(chan error, 1)}
 		s.purge.idle <- struct{}{}
 	}
 	run := s.purge

@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/activity"
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/lease"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/changefeed"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/verdict"
@@ -23,10 +25,24 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// Server is the node-facing side of one store process.
+// Backend is the part of store.Backend that every relay needs.
+type Backend interface {
+	Now() int64
+	ReadClock() clustertime.Reading
+	Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult
+	Enqueue(entry txn.Entry, done func(error))
+	Watch(ctx context.Context, emit func(*pb.View))
+	ManageSnapshot(ctx context.Context, request *pb.SnapshotRequest) (*pb.SnapshotResult, error)
+	MeasureQueues() flow.Delays
+	CheckReady() error
+}
+
+// Server is one relay: that of a store process, or that of a host.
 type Server struct {
-	endpoint   *wire.Endpoint
-	backend    store.Backend
+	endpoint *wire.Endpoint
+	backend  Backend
+	// store is backend in a store process. It and hub are nil on a host.
+	store      store.Backend
 	start      time.Time
 	view       atomic.Pointer[pb.View]
 	isDraining atomic.Bool
@@ -42,9 +58,12 @@ type Server struct {
 
 	queueReport atomic.Pointer[queueReport]
 
-	progress  progressTracker
-	erasures  erasureState
-	verdicts  *verdict.Relay
+	progress progressTracker
+	erasures erasureState
+	verdicts *verdict.Relay
+	// sources has the verdict links of a host's relay, and hosts their other end in a store process. Each may be nil.
+	sources   *verdict.LinkSet
+	hosts     *verdict.Hosts
 	activity  *activity.Recorder
 	hub       *changefeed.Hub
 	loops     []*receiveLoop
@@ -68,34 +87,49 @@ type LocalNode interface {
 	// process is not ready.
 	GetCandidate(isAvoided bool) *pb.Candidate
 	AcceptOffer()
+	GetPublisher() *verdict.Publisher
 }
 
-// New registers the store service on endpoint. The caller runs endpoint.Serve and Run.
-func New(endpoint *wire.Endpoint, backend store.Backend) *Server {
+// New registers the store service on endpoint. The caller runs endpoint.Serve and Run. The relay is that of a store
+// process if backend is a store.Backend.
+func New(endpoint *wire.Endpoint, backend Backend) *Server {
 	s := &Server{
 		endpoint: endpoint, backend: backend, start: time.Now(), verdicts: verdict.NewRelay(),
 		requestGate: lane.NewGate(), readGate: lane.NewGate(),
 		sessions: make(map[*session]struct{}), subscribers: make(map[*pb.Candidate]*session),
 	}
-	s.hub, s.loops = changefeed.NewHub(backend), newReceiveLoops(s)
+	if s.store, _ = backend.(store.Backend); s.store != nil {
+		s.hub = changefeed.NewHub(s.store)
+	} else {
+		s.sources = verdict.NewHostLinks(endpoint, s.serveSource)
+	}
+	s.loops = newReceiveLoops(s)
 	s.activity = activity.NewRecorder(activity.NewStageMeter(endpoint.Name, stageSeconds))
 	s.isAvoided.Store(true)
 	endpoint.HandleNodes(store.Service, s.serveConnection)
 	return s
 }
 
-// SetLocalNode makes local a candidate for the lease. Call it before Run.
-func (s *Server) SetLocalNode(local LocalNode) { s.local, s.localCandidate = local, &pb.Candidate{} }
+// SetLocalNode makes local a candidate for the lease, and the source of verdicts for the relays of hosts. Call it
+// before Run.
+func (s *Server) SetLocalNode(local LocalNode) {
+	s.local, s.localCandidate = local, &pb.Candidate{}
+	s.hosts = verdict.ServeHosts(local.GetPublisher(), s.verdicts)
+}
 
 // Run forwards views to nodes and times the lease until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.backend.Watch(ctx, func(view *pb.View) { s.observeView(ctx, view) }) })
-	tasks.Go(func() { s.watchBarrier(ctx) })
-	tasks.Go(func() { s.raiseClusterVersion(ctx) })
+	if s.store != nil {
+		tasks.Go(func() { s.watchBarrier(ctx) })
+		tasks.Go(func() { s.raiseClusterVersion(ctx) })
+		tasks.Go(func() { s.hub.Run(ctx) })
+	} else {
+		defer s.sources.Close()
+	}
 	tasks.Go(func() { s.measureQueues(ctx) })
-	tasks.Go(func() { s.hub.Run(ctx) })
 	tasks.Go(func() { s.activity.Run(ctx) })
 	for _, loop := range s.loops {
 		tasks.Go(func() { loop.run(ctx) })
@@ -176,7 +210,10 @@ func (s *Server) tickArbiter(ctx context.Context) {
 	}
 	updates, offer := s.arbiter.Tick(time.Since(s.start))
 	for _, update := range updates {
-		go s.vacateSlot(ctx, update, "expired")
+		// Only store processes time the lease.
+		if s.store != nil {
+			go s.vacateSlot(ctx, update, "expired")
+		}
 	}
 	switch offer {
 	case nil:
@@ -221,7 +258,7 @@ func (s *Server) vacateSlot(ctx context.Context, update *pb.Update, cause string
 	ctx, cancel := context.WithTimeout(ctx, timing.AttemptTimeout)
 	defer cancel()
 	// After a failure the arbiter tries again, unless the slot has changed.
-	if _, err := s.backend.Update(ctx, update); err == nil {
+	if _, err := s.store.Update(ctx, update); err == nil {
 		slog.Info("vacated lease slot", "node", update.Candidate.GetName(), "cause", cause)
 	}
 }
@@ -237,6 +274,9 @@ func (s *Server) observeView(ctx context.Context, view *pb.View) {
 	if previous := s.view.Swap(view); previous == nil || !store.IsEquivalentView(previous, view) {
 		s.endpoint.SetClusterVersion(view.State.ClusterVersion)
 		s.broadcastView()
+		if s.sources != nil {
+			s.sources.SetAddresses(verdict.ListSources(view))
+		}
 	}
 	if s.local != nil {
 		s.local.ObserveView(view)
@@ -271,10 +311,16 @@ func (s *Server) stampView() *pb.View {
 	return view
 }
 
-// checkServing returns txn.ErrUnavailable unless clients should use this process.
-func (s *Server) checkServing() error {
+// CheckServing returns txn.ErrUnavailable unless clients should use this process.
+func (s *Server) CheckServing() error {
 	if s.isDraining.Load() {
-		return txn.ErrUnavailable.Withf("store %q is shutting down", s.endpoint.Name)
+		return txn.ErrUnavailable.Withf("%q is shutting down", s.endpoint.Name)
+	}
+	// A store that is not ready may be the only choice. The nodes of a host always have the stores.
+	if s.store == nil {
+		if err := s.backend.CheckReady(); err != nil {
+			return err
+		}
 	}
 	if s.view.Load() == nil {
 		return store.NewNotJoinedError(s.endpoint.Name)

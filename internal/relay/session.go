@@ -1,11 +1,7 @@
 package relay
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -132,7 +128,6 @@ func (s *session) joinLoop() bool {
 }
 
 func (s *session) handleFrame(frame wire.Frame) error {
-	backend := s.server.backend
 	switch frame.Type {
 	case store.TypeRead:
 		return s.handleRead(frame)
@@ -148,119 +143,28 @@ func (s *session) handleFrame(frame wire.Frame) error {
 		s.server.addSubscriber(s, candidate)
 		s.subscribeToRelay()
 		return nil
-	case store.TypeAnnounce:
-		announcement := &pb.Announcement{}
-		if err := s.conn.Parse(frame, announcement); err != nil {
-			return err
-		}
-		relayID := s.server.verdicts.HandleAnnouncement(s.conn, announcement)
-		s.conn.Reply(frame, &pb.RelayReport{
-			RelayId: relayID, Versions: s.server.countNodeVersions(), HotKeys: s.server.activity.GetHotKeys(),
-		}, nil)
-		return nil
-	case store.TypePublish:
-		s.server.activity.ObserveVerdicts(s.server.verdicts.HandleVerdicts(s.conn, frame))
-		return nil
-	case store.TypeUpdate:
-		update := &pb.Update{}
-		if err := s.conn.Parse(frame, update); err != nil {
-			return err
-		}
-		if err := s.authorizeUpdate(update); err != nil {
-			s.conn.Reply(frame, &pb.UpdateResult{Error: wire.EncodeError(err)}, nil)
-			return nil
-		}
-		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) {
-			return s.applyUpdate(ctx, update), nil
-		})
-	case store.TypeCommit:
-		batch := &pb.Batch{}
-		if err := s.conn.Parse(frame, batch); err != nil {
-			return err
-		}
-		request := wire.Frame{RequestID: frame.RequestID}
-		backend.Commit(batch, func(err error) { s.conn.Reply(request, nil, err) })
-		return nil
-	case store.TypeStatus:
-		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) {
-			status := s.server.getStatus(ctx)
-			status.Sequencer = s.server.verdicts.GetSequencerStatus()
-			status.Warnings = append(status.Warnings, s.server.queueReport.Load().getWarnings()...)
-			return status, nil
-		})
-	case store.TypeTop:
-		request := &seqkvv1.GetTopRequest{}
-		if err := s.conn.Parse(frame, request); err != nil {
-			return err
-		}
-		return s.startCall(frame, func(context.Context) (wire.Message, error) {
-			report := s.server.activity.NewReport(request.Prefix)
-			report.Stages = slices.Concat(report.Stages, s.server.verdicts.GetSequencerStatus().GetStages())
-			return report, nil
-		})
-	case store.TypeDrain:
-		return startRequestStream(s, frame, &pb.DrainRequest{}, backend.Drain)
-	case store.TypeFollow:
-		return startRequestStream(s, frame, &pb.FollowRequest{}, backend.Follow)
-	case store.TypeChanges:
-		return s.handleChanges(frame)
-	case store.TypeWatch, store.TypeWatchCredit, store.TypeWatchCancel:
-		return s.handleWatch(frame)
 	case store.TypeSnapshot:
 		request := &pb.SnapshotRequest{}
 		if err := s.conn.Parse(frame, request); err != nil {
 			return err
 		}
 		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) {
-			return backend.ManageSnapshot(ctx, request)
+			return s.server.backend.ManageSnapshot(ctx, request)
 		})
-	case store.TypePages:
-		request := &pb.PageRequest{}
+	case store.TypeTop:
+		request := &seqkvv1.GetTopRequest{}
 		if err := s.conn.Parse(frame, request); err != nil {
 			return err
 		}
-		if err := cmp.Or(s.conn.AuthorizeAction("archive base"), validatePageRequest(request)); err != nil {
-			return err
-		}
-		return startStream(s, frame, func(ctx context.Context, emit func(*pb.Dump) error) error {
-			return backend.ReadPages(ctx, request, emit)
+		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) {
+			return s.server.fetchTop(ctx, request), nil
 		})
-	case store.TypePurge:
-		return s.handlePurge(frame)
-	case store.TypeLockErasure:
-		return s.handleErasureLock(frame)
-	case store.TypeArchiverProgress:
-		return s.handleArchiverProgress(frame)
-	case store.TypeBackup:
-		if err := s.conn.AuthorizeAction("backup"); err != nil {
-			return err
+	default:
+		if s.server.store == nil {
+			return txn.ErrUnavailable.Withf("%q is a relay, and frames of type %d need a store", s.server.endpoint.Name,
+				frame.Type)
 		}
-		return startStream(s, frame, backend.Backup)
-	default:
-		return s.conn.ReportMalformed(frame, errors.New("unknown frame type"))
-	}
-}
-
-func validatePageRequest(request *pb.PageRequest) error {
-	if len(request.End) > 0 && bytes.Compare(request.Start, request.End) >= 0 {
-		return txn.ErrInvalidArgument.Withf("page request has start %.64q, which is not below its end", request.Start)
-	}
-	return txn.Range{Start: request.Start, End: request.End}.Validate()
-}
-
-// authorizeUpdate treats every kind of update as administrative, except those of the lease.
-func (s *session) authorizeUpdate(update *pb.Update) error {
-	switch update.Kind {
-	case pb.Update_KIND_CLAIM_STANDBY, pb.Update_KIND_ACQUIRE, pb.Update_KIND_RENEW, pb.Update_KIND_VACATE:
-		return nil
-	case pb.Update_KIND_FINALIZE:
-		return s.conn.AuthorizeAction("upgrade finalize", "cluster_version", update.ClusterVersion)
-	case pb.Update_KIND_ADVANCE_CLOCK:
-		return s.conn.AuthorizeAction("clock advance")
-	case pb.Update_KIND_BEGIN_RESTORE:
-		return s.conn.AuthorizeAction("restore")
-	default:
-		return s.conn.AuthorizeAction(update.Kind.String())
+		return s.handleStoreFrame(frame)
 	}
 }
 
@@ -302,40 +206,18 @@ func (s *session) handleEnqueue(frame wire.Frame) error {
 }
 
 func (s *session) answerHeartbeat(ctx context.Context) (wire.Message, error) {
-	if err := s.server.checkServing(); err != nil {
+	if err := s.server.CheckServing(); err != nil {
 		return nil, err
 	}
 	if err := s.server.passBarrier(ctx); err != nil {
 		return nil, err
 	}
 	if s.server.backend.Now() == 0 {
-		return nil, txn.ErrUnavailable.Withf("store %q has no cluster time yet", s.server.endpoint.Name)
+		return nil, txn.ErrUnavailable.Withf("%q has no cluster time yet", s.server.endpoint.Name)
 	}
 	view := s.server.stampView()
 	view.IsAvoided = s.server.isAvoided.Load()
 	return view, nil
-}
-
-func (s *session) applyUpdate(ctx context.Context, update *pb.Update) *pb.UpdateResult {
-	if update.Kind == pb.Update_KIND_FINALIZE && update.ClusterVersion > wire.MaxVersion {
-		return &pb.UpdateResult{Error: wire.EncodeError(txn.ErrIncompatible.Withf(
-			"cluster version %d is above protocol version %d of store %q", update.ClusterVersion, wire.MaxVersion,
-			s.server.endpoint.Name))}
-	}
-	// The update outlives its connection so that the slot it writes is known and can be vacated.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.AttemptTimeout)
-	defer cancel()
-	state, err := s.server.backend.Update(ctx, update)
-	if err == nil {
-		s.slotMutex.Lock()
-		for _, slot := range []*pb.Slot{state.Holder, state.Standby} {
-			if slot.GetRenewal() == state.UpdateCount && slot.GetRenewal() > s.slot.GetRenewal() {
-				s.slot = slot
-			}
-		}
-		s.slotMutex.Unlock()
-	}
-	return &pb.UpdateResult{State: state, Error: wire.EncodeError(err)}
 }
 
 func (s *session) startTask(task func()) error {
@@ -359,50 +241,4 @@ func (s *session) startCall(request wire.Frame, call func(context.Context) (wire
 		reply, err := call(ctx)
 		s.conn.Reply(request, reply, err)
 	})
-}
-
-func startRequestStream[R wire.Unmarshaler, M wire.Message](
-	s *session,
-	frame wire.Frame,
-	request R,
-	run func(context.Context, R, func(M) error) error,
-) error {
-	if err := s.conn.Parse(frame, request); err != nil {
-		return err
-	}
-	return startStream(s, frame, func(ctx context.Context, emit func(M) error) error { return run(ctx, request, emit) })
-}
-
-// startStream answers request with each message that run emits, and then with its error.
-func startStream[M wire.Message](s *session, request wire.Frame, run func(context.Context, func(M) error) error) error {
-	return s.startTask(func() {
-		ctx, cancel := context.WithCancel(s.conn.Context())
-		defer cancel()
-		s.tasks.Go(func() { s.sendKeepalives(ctx, func() bool { return false }) })
-		err := run(ctx, func(message M) error {
-			s.conn.Reply(request, message, nil)
-			return s.conn.WaitWritable(ctx)
-		})
-		if err != nil {
-			s.conn.Reply(request, nil, err)
-		}
-	})
-}
-
-// sendKeepalives skips an interval in which other frames were sent, as hasSent reports.
-func (s *session) sendKeepalives(ctx context.Context, hasSent func() bool) {
-	ticker := time.NewTicker(timing.HeartbeatInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			// A process that is cut off from the log gets no new entries. Its silence makes the
-			// client resume the stream on another process.
-			if !hasSent() && !s.server.hasBarrierFailed.Load() {
-				s.conn.Send(wire.Frame{Type: store.TypeKeepalive}, nil)
-			}
-		}
-	}
 }

@@ -3,9 +3,10 @@ package verdict
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/activity"
 	"github.com/seqkv/seqkv/internal/pb"
@@ -15,53 +16,67 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// maxBacklogBytes is the unsent data at which the verdicts for a relay are dropped. Its nodes
-// then look their outcomes up in the store.
-const maxBacklogBytes = 16 << 20
+const (
+	// maxBacklogBytes is the unsent data at which the verdicts for a relay are dropped. Its nodes
+	// then look their outcomes up in the store.
+	maxBacklogBytes = 16 << 20
+	// maxStatusAge is the time for which announcements share one status.
+	maxStatusAge = timing.TickInterval
+)
 
-// Publisher is the sequencer's part of the verdict path. While its node is the holder or the standby
-// it has a link to every store process, on which it pushes one frame per batch.
+// Publisher is the sequencer's part of the verdict path. It pushes one frame per batch on each link to a relay. While
+// its node is the holder or the standby, it dials every store process. The relays of hosts dial it: see hosts.go.
 type Publisher struct {
 	endpoint  *wire.Endpoint
 	origin    uint64
 	getStatus func() *pb.SequencerStatus
-	tasks     sync.WaitGroup
+	stores    *LinkSet
 
 	mutex    sync.Mutex
 	isActive bool
-	// addresses are those of the store processes, and stops has one function per running link.
+	// addresses are those of the store processes.
 	addresses []string
-	stops     map[string]context.CancelFunc
 	relays    map[uint64]*relayLink
-	// hotKeys is the sum of those of relays.
-	hotKeys []*pb.SequencerStatus_HotKey
+	// leaderAddress is that of the leader of the commit log, or "".
+	leaderAddress string
+	// forwardingLink, which may be nil, takes the verdicts for the relays that have no link.
+	forwardingLink *relayLink
+
+	// statusMutex guards status, which is immutable, and the time at which that was computed.
+	statusMutex sync.Mutex
+	status      *pb.SequencerStatus
+	statusTime  time.Time
 }
 
 type relayLink struct {
-	conn *wire.Conn
+	*wire.Caller
+	// address is "" for the relay of a host.
+	address string
+	report  atomic.Pointer[pb.RelayReport]
 	// These are guarded by Publisher.mutex.
-	body      []byte
-	lossCount uint64
-	report    *pb.RelayReport
+	published, forwarded wire.Frame
+	lossCount            uint64
 }
+
+func (l *relayLink) isHost() bool { return l.address == "" }
 
 // NewPublisher returns an inactive Publisher for the candidate with origin. getStatus returns a new message.
 func NewPublisher(endpoint *wire.Endpoint, origin uint64, getStatus func() *pb.SequencerStatus) *Publisher {
-	return &Publisher{
-		endpoint: endpoint, origin: origin, getStatus: getStatus,
-		stops: make(map[string]context.CancelFunc), relays: make(map[uint64]*relayLink),
-	}
+	p := &Publisher{endpoint: endpoint, origin: origin, getStatus: getStatus, relays: make(map[uint64]*relayLink)}
+	p.stores = newLinkSet(p.dialStore)
+	return p
 }
 
 // ObserveView records the addresses of the store processes.
 func (p *Publisher) ObserveView(view *pb.View) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.addresses = store.ListAddresses(view)
+	p.addresses, p.leaderAddress = store.ListAddresses(view), getLeaderAddress(view)
+	p.selectForwardingLink()
 	p.reconcileLinks()
 }
 
-// SetActive opens or closes the links.
+// SetActive opens or closes the links to the store processes.
 func (p *Publisher) SetActive(isActive bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -69,29 +84,18 @@ func (p *Publisher) SetActive(isActive bool) {
 	p.reconcileLinks()
 }
 
-// Close closes the links and waits for their goroutines.
+// Close closes the links to the store processes and waits for their goroutines.
 func (p *Publisher) Close() {
 	p.SetActive(false)
-	p.tasks.Wait()
+	p.stores.Close()
 }
 
+// reconcileLinks requires p.mutex.
 func (p *Publisher) reconcileLinks() {
-	for address, stop := range p.stops {
-		if !p.isActive || !slices.Contains(p.addresses, address) {
-			stop()
-			delete(p.stops, address)
-		}
-	}
-	for _, address := range p.addresses {
-		if p.isActive && p.stops[address] == nil {
-			var ctx context.Context
-			ctx, p.stops[address] = context.WithCancel(context.Background())
-			p.tasks.Go(func() {
-				redial(ctx, func() error { return p.runLink(ctx, address) }, func(err error) {
-					slog.Warn("cannot open the verdict link to a store", "address", address, "error", err)
-				})
-			})
-		}
+	if p.isActive {
+		p.stores.SetAddresses(p.addresses)
+	} else {
+		p.stores.SetAddresses(nil)
 	}
 }
 
@@ -101,62 +105,79 @@ func (p *Publisher) Publish(verdicts []store.Verdict) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, verdict := range verdicts {
-		if link := p.relays[verdict.Origin&^subscriptionMask]; link != nil && verdict.Origin&1 == 0 {
-			link.body = appendPublication(link.body, verdict)
-			if len(link.body) >= maxBodyBytes {
-				link.sendBody()
-			}
+		link, frameType := p.relays[verdict.Origin&^subscriptionMask], store.TypePublish
+		if link == nil {
+			link, frameType = p.forwardingLink, store.TypeForward
+		}
+		if link != nil && verdict.Origin&1 == 0 {
+			link.addVerdict(frameType, verdict)
 		}
 	}
 	for _, link := range p.relays {
-		if len(link.body) > 0 {
-			link.sendBody()
-		}
+		link.sendFrame(&link.published)
+		link.sendFrame(&link.forwarded)
 	}
 }
 
-func (l *relayLink) sendBody() {
-	if l.conn.GetBacklogBytes() > maxBacklogBytes {
+func (l *relayLink) addVerdict(frameType wire.Type, verdict store.Verdict) {
+	frame := &l.forwarded
+	if frameType == store.TypePublish {
+		frame, verdict.Origin = &l.published, verdict.Origin&subscriptionMask
+	}
+	frame.Type, frame.Body = frameType, appendPublication(frame.Body, verdict)
+	if len(frame.Body) >= maxBodyBytes {
+		l.sendFrame(frame)
+	}
+}
+
+// sendFrame sends frame, unless it has no verdict, and empties it.
+func (l *relayLink) sendFrame(frame *wire.Frame) {
+	if len(frame.Body) == 0 {
+		return
+	}
+	if l.GetBacklogBytes() > maxBacklogBytes {
 		l.lossCount++
 	} else {
-		l.conn.Send(wire.Frame{Type: store.TypePublish, Body: l.body}, nil)
+		l.Send(*frame, nil)
 	}
-	l.body = resetBody(l.body)
+	frame.Body = resetBody(frame.Body)
 }
 
-// runLink returns nil after an established link has closed.
-func (p *Publisher) runLink(ctx context.Context, address string) error {
-	dialContext, cancel := context.WithTimeout(ctx, timing.LinkTimeout)
-	conn, err := p.endpoint.Dial(dialContext, address, store.Service)
-	cancel()
+// dialStore returns nil after an established link has closed.
+func (p *Publisher) dialStore(ctx context.Context, address string) error {
+	conn, err := dialMember(ctx, p.endpoint, address, store.Service)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	link, caller := &relayLink{conn: conn}, wire.NewCaller(conn, nil)
-	// Only the handshake compares cluster IDs, and an empty store may join any cluster later.
-	if conn.Peer.ClusterId == "" {
-		return store.NewNotJoinedError(conn.Peer.Name)
-	}
+	return p.runLink(ctx, &relayLink{Caller: wire.NewCaller(conn, nil), address: address}, p.newAnnouncement)
+}
+
+// runLink adds link and sends the results of newAnnouncement on it. It returns nil after an established link has closed.
+func (p *Publisher) runLink(ctx context.Context, link *relayLink, newAnnouncement func() *pb.Announcement) error {
 	var report pb.RelayReport
 	callContext, cancel := context.WithTimeout(ctx, timing.LinkTimeout)
 	defer cancel()
-	if err := caller.Call(callContext, store.TypeAnnounce, &pb.Announcement{Origin: p.origin}, &report); err != nil {
+	if err := link.Call(callContext, store.TypeAnnounce, &pb.Announcement{Origin: p.origin}, &report); err != nil {
 		return err
 	}
 	if !p.addLink(report.RelayId, link) {
-		return fmt.Errorf("store %q is already linked under another address", conn.Peer.Name)
+		return fmt.Errorf("store %q is already linked under another address", link.Peer.Name)
 	}
-	defer p.removeLink(report.RelayId)
-	for caller.GetIdleTime() < timing.LinkTimeout {
-		caller.Start(wire.Frame{Type: store.TypeAnnounce}, p.newAnnouncement(report.RelayId, link),
-			func(frame wire.Frame, err error) {
-				if reply := (&pb.RelayReport{}); err == nil && conn.Parse(frame, reply) == nil {
-					p.storeReport(link, reply)
-				}
-			})
-		caller.Flush()
-		if !wakeup.Wait(ctx, conn.Context().Done(), timing.CommitHeartbeatInterval) || conn.Context().Err() != nil {
+	defer p.removeLink(report.RelayId, link)
+	for link.GetIdleTime() < timing.LinkTimeout {
+		announcement := newAnnouncement()
+		p.mutex.Lock()
+		announcement.RelayId, announcement.IsForwarding = report.RelayId, link == p.forwardingLink
+		announcement.LossCount += link.lossCount
+		p.mutex.Unlock()
+		link.Start(wire.Frame{Type: store.TypeAnnounce}, announcement, func(frame wire.Frame, err error) {
+			if reply := (&pb.RelayReport{}); err == nil && link.Parse(frame, reply) == nil {
+				link.report.Store(reply)
+			}
+		})
+		link.Flush()
+		if !wakeup.Wait(ctx, link.Context().Done(), timing.CommitHeartbeatInterval) || link.Context().Err() != nil {
 			break
 		}
 	}
@@ -166,47 +187,61 @@ func (p *Publisher) runLink(ctx context.Context, address string) error {
 func (p *Publisher) addLink(relayID uint64, link *relayLink) (isAdded bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.relays[relayID] != nil {
-		return false
+	if previous := p.relays[relayID]; previous != nil {
+		if !previous.isHost() || !link.isHost() {
+			return false
+		}
+		// The relay has given that connection up.
+		previous.Close()
 	}
 	p.relays[relayID] = link
+	p.selectForwardingLink()
 	return true
 }
 
-func (p *Publisher) removeLink(relayID uint64) {
+func (p *Publisher) removeLink(relayID uint64, link *relayLink) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	delete(p.relays, relayID)
-	p.mergeHotKeys()
-}
-
-func (p *Publisher) storeReport(link *relayLink, report *pb.RelayReport) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !report.EqualVT(link.report) {
-		link.report = report
-		p.mergeHotKeys()
+	if p.relays[relayID] == link {
+		delete(p.relays, relayID)
+		p.selectForwardingLink()
 	}
 }
 
-// mergeHotKeys requires p.mutex.
-func (p *Publisher) mergeHotKeys() {
-	var hotKeys []*pb.SequencerStatus_HotKey
-	for _, relay := range p.relays {
-		hotKeys = append(hotKeys, relay.report.GetHotKeys()...)
-	}
-	p.hotKeys = activity.MergeHotKeys(hotKeys)
-}
-
-func (p *Publisher) newAnnouncement(relayID uint64, link *relayLink) *pb.Announcement {
-	status := p.getStatus()
+// listLinks returns the links from the relays of hosts, or those to the store processes.
+func (p *Publisher) listLinks(isHost bool) (links []*relayLink) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	status.HotKeys = p.hotKeys
-	for _, relay := range p.relays {
-		for _, count := range relay.report.GetVersions() {
-			status.Versions = addVersionCount(status.Versions, count.MaxVersion, count.Build, count.NodeCount)
+	for _, link := range p.relays {
+		if link.isHost() == isHost {
+			links = append(links, link)
 		}
 	}
-	return &pb.Announcement{Origin: p.origin, RelayId: relayID, LossCount: link.lossCount, Status: status}
+	return links
+}
+
+// sumReports returns the sum of total, which it modifies, and the last reports of links.
+func sumReports(total *pb.RelayReport, links []*relayLink) *pb.RelayReport {
+	hotKeys := slices.Clone(total.HotKeys)
+	for _, link := range links {
+		report := link.report.Load()
+		hotKeys = append(hotKeys, report.GetHotKeys()...)
+		for _, count := range report.GetVersions() {
+			total.Versions = addVersionCount(total.Versions, count.MaxVersion, count.Build, count.NodeCount)
+		}
+	}
+	total.HotKeys = activity.MergeHotKeys(hotKeys)
+	return total
+}
+
+// newAnnouncement shares one status among the links, so that its cost does not grow with the square of their number.
+func (p *Publisher) newAnnouncement() *pb.Announcement {
+	p.statusMutex.Lock()
+	defer p.statusMutex.Unlock()
+	if time.Since(p.statusTime) >= maxStatusAge {
+		total := sumReports(&pb.RelayReport{}, p.listLinks(false))
+		p.status, p.statusTime = p.getStatus(), time.Now()
+		p.status.Versions, p.status.HotKeys = total.Versions, total.HotKeys
+	}
+	return &pb.Announcement{Origin: p.origin, Status: p.status}
 }

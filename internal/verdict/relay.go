@@ -23,7 +23,7 @@ const (
 	silenceTimeout = 3 * timing.CommitHeartbeatInterval
 )
 
-// Relay is a store process's part of the verdict path. It gives each node connection an origin for
+// Relay is a relay's part of the verdict path. It gives each node connection an origin for
 // its entries, and passes on the verdicts that sequencers push for those origins.
 type Relay struct {
 	id    uint64
@@ -38,6 +38,8 @@ type Relay struct {
 	holder uint64
 	// announced is what the nodes were last told.
 	announced linkState
+	// changeCount counts the changes of announced.
+	changeCount uint64
 }
 
 // relaySource is the link from one Publisher.
@@ -52,6 +54,8 @@ type relaySource struct {
 type linkState struct {
 	source    *relaySource
 	lossCount uint64
+	// isForwarding is that of the source's announcement.
+	isForwarding bool
 }
 
 // NewRelay returns a Relay without subscribers.
@@ -110,8 +114,17 @@ func (r *Relay) HandleAnnouncement(conn *wire.Conn, announcement *pb.Announcemen
 // HandleVerdicts passes on the verdicts of a store.TypePublish frame. They are durable, so it does
 // not matter whether their sender still holds the lease. It returns them, and they alias frame.
 func (r *Relay) HandleVerdicts(conn *wire.Conn, frame wire.Frame) []store.Verdict {
-	verdicts, err := decodePublication(r.id, frame.Body)
+	verdicts := r.receiveVerdicts(conn, frame)
+	for index := range verdicts {
+		verdicts[index].Origin = r.id | verdicts[index].Origin&subscriptionMask
+	}
 	r.nodes.publish(verdicts)
+	return verdicts
+}
+
+// receiveVerdicts returns the verdicts of frame, or none after it has reported their loss.
+func (r *Relay) receiveVerdicts(conn *wire.Conn, frame wire.Frame) []store.Verdict {
+	verdicts, err := decodePublication(frame.Body)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	source := r.sources[conn]
@@ -155,10 +168,14 @@ func (r *Relay) announceState() {
 	}
 	var state linkState
 	if latest != nil && time.Since(latest.lastReceive) < silenceTimeout {
-		state = linkState{source: latest, lossCount: latest.announcement.LossCount + latest.malformedCount}
+		state = linkState{
+			source: latest, lossCount: latest.announcement.LossCount + latest.malformedCount,
+			isForwarding: latest.announcement.IsForwarding,
+		}
 	}
 	if state != r.announced {
 		r.announced = state
+		r.changeCount++
 		for conn := range r.origins {
 			r.sendState(conn)
 		}
@@ -169,17 +186,17 @@ func (r *Relay) sendState(conn *wire.Conn) {
 	conn.Send(wire.Frame{Type: store.TypeRelayState}, &pb.RelayState{IsLinked: r.announced.source != nil})
 }
 
-// appendPublication appends verdict to the body of a store.TypePublish frame: the low bits of its
-// origin as a uvarint, and its record with a length prefix.
+// appendPublication appends verdict to the body of a store.TypePublish or store.TypeForward frame: its
+// origin as a uvarint, and its record with a length prefix. In the former, an origin lacks the relay's ID.
 func appendPublication(body []byte, verdict store.Verdict) []byte {
-	return txn.AppendBytes(binary.AppendUvarint(body, verdict.Origin&subscriptionMask), verdict.Record)
+	return txn.AppendBytes(binary.AppendUvarint(body, verdict.Origin), verdict.Record)
 }
 
 // decodePublication returns verdicts that alias body. On error it returns none.
-func decodePublication(relayID uint64, body []byte) ([]store.Verdict, error) {
+func decodePublication(body []byte) ([]store.Verdict, error) {
 	verdicts := make([]store.Verdict, 0, len(body)/(txn.RecordHeaderBytes+8)+1)
 	for reader := txn.NewReader(body); reader.Len() > 0; {
-		verdict := store.Verdict{Origin: relayID | reader.ReadUvarint()&subscriptionMask, Record: reader.ReadBytes()}
+		verdict := store.Verdict{Origin: reader.ReadUvarint(), Record: reader.ReadBytes()}
 		if reader.Failed() || len(verdict.Record) < txn.RecordHeaderBytes {
 			return nil, errors.New("body has a truncated verdict")
 		}

@@ -153,7 +153,7 @@ func FuzzDecodePublication(f *testing.F) {
 	}
 	f.Add(body)
 	f.Fuzz(func(t *testing.T, body []byte) {
-		verdicts, _ := decodePublication(0, body)
+		verdicts, _ := decodePublication(body)
 		var builder frameBuilder
 		for _, verdict := range verdicts {
 			builder.add(verdict.Record)

@@ -23,6 +23,8 @@ type Config struct {
 	Endpoint *wire.Endpoint
 	// Addresses has at least one store process. The others are discovered. See IdentifyCluster.
 	Addresses []string
+	// RelayAddress, if set, is a relay that the primary link prefers to the store processes.
+	RelayAddress string
 	// Verdicts, which may be nil, gets the verdicts that store processes relay.
 	Verdicts verdict.Handler
 	// OnView gets each view that is not equivalent to the previous one, in order, and OnOffer each
@@ -35,7 +37,7 @@ type Config struct {
 	dial func(ctx context.Context, address, service string) (*wire.Conn, error)
 }
 
-// Client keeps one connection, the primary link, to a store process that can serve.
+// Client keeps one connection, the primary link, to a relay that can serve: that of its host, or that of a store process.
 type Client struct {
 	config Config
 	ctx    context.Context
@@ -59,6 +61,8 @@ type Client struct {
 	// commitFailures outlives each Log, because a holder that cannot commit loses its lease after
 	// two attempts.
 	commitFailures *failureTimes
+	// logCount is the number of open Log values.
+	logCount atomic.Int32
 	// pendingCalls has values of *pendingCall.
 	pendingCalls sync.Pool
 	// lastSend is the time since start of the last request.
@@ -93,7 +97,12 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 // New returns a client that is not connected yet.
 func New(config Config) *Client {
 	if config.dial == nil {
-		config.dial = config.Endpoint.Dial
+		config.dial = func(ctx context.Context, address, service string) (*wire.Conn, error) {
+			if address == config.RelayAddress {
+				return config.Endpoint.DialRelay(ctx, address, service)
+			}
+			return config.Endpoint.Dial(ctx, address, service)
+		}
 	}
 	c := &Client{
 		commitFailures: newFailureTimes(commitAvoidDuration), config: config, start: time.Now(),
@@ -123,7 +132,10 @@ func (c *Client) Start(ctx context.Context) error {
 	}
 	c.setClusterID(primary.Peer.ClusterId)
 	c.adoptPrimary(primary, view)
-	c.tasks.Go(c.maintainPrimary)
+	c.tasks.Go(func() {
+		c.maintainPrimary()
+		countRelayUser(c.primary.Load(), -1)
+	})
 	return nil
 }
 
@@ -189,7 +201,7 @@ func (c *Client) sendHeartbeat(ctx context.Context, l *link) (*pb.View, error) {
 	}
 	received := time.Since(c.start)
 	c.readLatency.Observe(received - sent)
-	c.observeTime(view, sent, received)
+	c.observeTime(view, l.isHostRelay, sent, received)
 	return view, nil
 }
 

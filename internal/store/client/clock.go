@@ -20,12 +20,15 @@ type clockEstimate struct {
 
 // observeTime corrects the estimate by the time of view, which a store read between sent and received.
 // Cluster time can step backward when all stores restart, so the offset follows either bound.
-func (c *Client) observeTime(view *pb.View, sent, received time.Duration) {
+// The time of a host's relay can be older than the state of its view, so it confirms no position.
+func (c *Client) observeTime(view *pb.View, isHostRelay bool, sent, received time.Duration) {
 	for {
 		previous := c.clock.Load()
 		next := *previous
 		next.offset = min(max(next.offset, view.Time-received.Microseconds()), view.Time-sent.Microseconds())
-		next.position = clustertime.GetPosition(view.State)
+		if !isHostRelay {
+			next.position = clustertime.GetPosition(view.State)
+		}
 		storeStep := received - time.Duration(view.SteadyDuration)*time.Microsecond
 		switch {
 		case previous.offset == 0:

@@ -65,7 +65,8 @@ func (c *Client) awaitClusterID(ctx context.Context) error {
 
 func (c *Client) identifyCluster(ctx context.Context, dialTimeout time.Duration) error {
 	addresses := slices.Compact(slices.Sorted(slices.Values(c.config.Addresses)))
-	if len(addresses) < 2 || c.config.Endpoint.GetClusterID() != "" {
+	// A relay must not decide the cluster.
+	if (len(addresses) < 2 && c.config.RelayAddress == "") || c.config.Endpoint.GetClusterID() != "" {
 		return nil
 	}
 	clusterID, err := c.selectCluster(ctx, addresses, dialTimeout)

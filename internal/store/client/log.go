@@ -52,6 +52,8 @@ func (c *Client) OpenLog() *Log {
 		leaseLinks:  make(map[string]*link),
 	}
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
+	c.logCount.Add(1)
+	context.AfterFunc(l.ctx, func() { c.logCount.Add(-1) })
 	return l
 }
 

@@ -40,10 +40,11 @@ var (
 	unreachableLog = rate.Sometimes{Interval: timing.LogInterval}
 )
 
-// link is a connection to one store process.
+// link is a connection to one store process, or to the relay of the host.
 type link struct {
 	*wire.Caller
-	address string
+	address     string
+	isHostRelay bool
 	// isLeaving is set once the process has announced its shutdown.
 	isLeaving atomic.Bool
 	// isRelaying says that the process gets the verdicts of the lease's holder.
@@ -74,7 +75,7 @@ func (c *Client) dialMember(ctx context.Context, address string) (*wire.Conn, er
 		conn.Close()
 		return nil, store.NewNotJoinedError(conn.Peer.Name)
 	}
-	if c.isIdentified.Load() && wire.IsClusterMismatch(err) {
+	if (c.isIdentified.Load() && wire.IsClusterMismatch(err)) || (err != nil && address == c.config.RelayAddress) {
 		// The error must not be final, because the other addresses may work.
 		return nil, txn.ErrUnavailable.Withf("%v", err)
 	}
@@ -89,7 +90,7 @@ func (c *Client) dial(ctx context.Context, address string) (*link, error) {
 	}
 	stop := context.AfterFunc(c.ctx, conn.Close)
 	context.AfterFunc(conn.Context(), func() { stop() })
-	l := &link{address: address}
+	l := &link{address: address, isHostRelay: address == c.config.RelayAddress}
 	l.Caller = wire.NewCaller(conn, func(frame wire.Frame) { c.handlePush(l, conn, frame) })
 	return l, nil
 }
@@ -173,8 +174,12 @@ func (c *Client) maintainPrimary() {
 				current = c.primary.Load()
 			}
 		}
-		start := time.Now()
-		primary, view, err := c.findPrimary(c.ctx, current)
+		start, candidate := time.Now(), current
+		if current.isHostRelay && !c.prefersRelay() {
+			current.isLeaving.Store(true)
+			candidate = nil
+		}
+		primary, view, err := c.findPrimary(c.ctx, candidate)
 		if err != nil {
 			return
 		}
@@ -183,8 +188,8 @@ func (c *Client) maintainPrimary() {
 		// would start again on each next link.
 		isBusy := (current.HasLargeInputSince(start) || current.IsReceivingLargeFrame()) &&
 			current.Context().Err() == nil && !current.isLeaving.Load()
-		if primary != current &&
-			(isBusy || (current.GetIdleTime() < time.Since(start) && c.verifyLink(current) != nil)) {
+		if primary != current && candidate != nil &&
+			(isBusy || (current.GetIdleTime() < time.Since(start) && c.isResponsive(current))) {
 			primary.Close()
 			primary = current
 		}
@@ -201,35 +206,54 @@ func (c *Client) maintainPrimary() {
 	}
 }
 
-// returnToPreferred spreads the clients again after their store process has restarted, and follows
-// the penalties of slow processes.
+// returnToPreferred returns to the relay of the host. Without that, it spreads the clients again after their store
+// process has restarted, and follows the penalties of slow processes.
 func (c *Client) returnToPreferred(current *link) {
-	preferred := c.listAddresses()[0]
-	if preferred == current.address {
-		return
+	if c.prefersRelay() {
+		err := c.moveTo(c.config.RelayAddress, current)
+		if err == nil {
+			return
+		}
+		c.logRelayFailure(err)
 	}
-	// The preferred process may be paused, and nothing verifies the current link meanwhile.
+	_ = c.moveTo(c.listAddresses()[0], current)
+}
+
+// moveTo replaces the primary link, current, by one to address if that process is ready.
+func (c *Client) moveTo(address string, current *link) error {
+	if address == current.address {
+		return nil
+	}
+	// The process may be paused, and nothing verifies the current link meanwhile.
 	ctx, cancel := context.WithTimeout(c.ctx, 2*timing.MinResponseTimeout)
 	defer cancel()
-	primary, err := c.dial(ctx, preferred)
+	primary, err := c.dial(ctx, address)
 	if err != nil {
-		return
+		return err
 	}
-	view := c.verifyLink(primary)
-	if view == nil || view.IsAvoided {
+	view, err := c.verifyLink(primary)
+	if err == nil && view.IsAvoided {
+		err = txn.ErrUnavailable.Withf("%q is not ready", primary.Peer.Name)
+	}
+	if err != nil {
 		primary.Close()
-		return
+		return err
 	}
 	c.adoptPrimary(primary, view)
 	go current.retire()
+	return nil
 }
 
-// verifyLink sends one heartbeat and returns its view, or nil if it failed or was late.
-func (c *Client) verifyLink(l *link) *pb.View {
+// verifyLink sends one heartbeat and returns its view, or an error if it failed or was late.
+func (c *Client) verifyLink(l *link) (*pb.View, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, c.GetLinkTimeout())
 	defer cancel()
-	view, _ := c.sendHeartbeat(ctx, l)
-	return view
+	return c.sendHeartbeat(ctx, l)
+}
+
+func (c *Client) isResponsive(l *link) bool {
+	_, err := c.verifyLink(l)
+	return err == nil
 }
 
 func (c *Client) adoptPrimary(primary *link, view *pb.View) {
@@ -238,7 +262,9 @@ func (c *Client) adoptPrimary(primary *link, view *pb.View) {
 	c.observeView(view)
 	if previous != primary {
 		c.sendRegistration()
+		countRelayUser(primary, 1)
 		if previous != nil {
+			countRelayUser(previous, -1)
 			previous.Send(wire.Frame{Type: store.TypeRegister}, &pb.Candidate{})
 			primaryChanges.Inc()
 		}
@@ -267,7 +293,7 @@ type search struct {
 // first and is never closed here. It fails only when ctx ends or, for the first connection, when
 // a store refuses the handshake.
 func (c *Client) findPrimary(ctx context.Context, current *link) (*link, *pb.View, error) {
-	s := &search{client: c, start: time.Now(), addresses: c.listAddresses(), failures: make(chan struct{}, 1)}
+	s := &search{client: c, start: time.Now(), addresses: c.listRelays(), failures: make(chan struct{}, 1)}
 	s.ctx, s.finish = context.WithCancelCause(ctx)
 	defer s.finish(nil)
 	if current != nil {

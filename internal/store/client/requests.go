@@ -201,8 +201,8 @@ func (c *Client) WaitForBatch(ctx context.Context, sequence uint64) (uint64, err
 func (c *Client) GetStatus(ctx context.Context) (*pb.StoreStatus, error) {
 	var err error
 	addresses := c.listAddresses()
-	if primary := c.primary.Load(); primary != nil {
-		addresses = append([]string{primary.address}, addresses...)
+	if c.primary.Load() != nil {
+		addresses = append([]string{c.getPrimaryStore()}, addresses...)
 	}
 	for _, address := range addresses {
 		var status *pb.StoreStatus

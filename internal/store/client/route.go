@@ -52,7 +52,7 @@ func (r *route) getLeader(view *pb.View) string {
 }
 
 func (r *route) selectAddress() string {
-	addresses := append([]string{r.getLeader(r.client.GetView()), r.client.primary.Load().address},
+	addresses := append([]string{r.getLeader(r.client.GetView()), r.client.getPrimaryStore()},
 		r.client.listAddresses()...)
 	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == "" })
 	for _, address := range addresses {

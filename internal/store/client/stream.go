@@ -118,7 +118,7 @@ func (l *Log) Follow(ctx context.Context, request *pb.FollowRequest, emit func(*
 
 // Backup emits the chunks of one snapshot. It does not resume after a failure.
 func (c *Client) Backup(ctx context.Context, emit func(*pb.Dump) error) error {
-	return c.receiveDumps(ctx, c.primary.Load().address, store.TypeBackup, nil, emit)
+	return c.receiveDumps(ctx, c.getPrimaryStore(), store.TypeBackup, nil, emit)
 }
 
 // receiveDumps emits the replies to request through the one that has Last set. An error of the connection is

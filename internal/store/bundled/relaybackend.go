@@ -1,0 +1,125 @@
+package bundled
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/flow"
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/barrier"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/router"
+	"github.com/seqkv/seqkv/internal/store/bundled/shard"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// relayPendingBytes limits the entries that the relay of a host has accepted and that are not yet durable.
+const relayPendingBytes = 64 << 20
+
+// RelayBackend is the backend of a host's relay: the parts of a Backend that pass requests on, without a replica, a
+// shard or a directory. Its methods are those of store.Backend.
+type RelayBackend struct {
+	name     string
+	clock    clustertime.Clock
+	cluster  *membership.Tracker
+	enqueuer *partition.Enqueuer
+	router   *router.Router
+	cpuMeter flow.CPUMeter
+	// getSettings returns a view with the lease duration and the outcome retention of a store.
+	getSettings func() *pb.View
+}
+
+// NewRelayBackend returns a backend that learns the cluster of endpoint, which is a relay's, from the stores at seeds.
+// The caller runs Run with the same ctx.
+func NewRelayBackend(
+	ctx context.Context, endpoint *wire.Endpoint, seeds []string, getSettings func() *pb.View,
+) *RelayBackend {
+	b := &RelayBackend{name: endpoint.Name, getSettings: getSettings}
+	b.cluster = membership.NewObserver(membership.ObserverConfig{
+		Endpoint: endpoint, Service: transport.RelayServiceName, Seeds: seeds, Clock: &b.clock,
+		LossDelay: DefaultRebuildDelay,
+		OnView: func(view *membership.View) {
+			b.router.UpdateTable(view)
+			b.enqueuer.UpdateAdmission(view)
+			b.enqueuer.Tick(time.Now())
+		},
+	})
+	b.enqueuer = partition.NewEnqueuer(endpoint, b.cluster.GetView, noData{}, relayPendingBytes)
+	b.router = router.New(router.Config{
+		Cluster: b.cluster, Replicas: noData{}, Shards: noData{}, Exports: shard.NewExportClient(endpoint, DefaultCopyRate),
+		Barrier: barrier.NewQuorum(ctx, b.cluster.GetView, noData{}, func() *partition.FilterHistory { return nil }),
+	})
+	return b
+}
+
+// Run keeps the links to the stores until ctx ends, and then fails the pending entries.
+func (b *RelayBackend) Run(ctx context.Context) {
+	b.cluster.RunObserver(ctx)
+	b.enqueuer.Close()
+}
+
+func (b *RelayBackend) Now() int64 { return b.clock.Now() }
+
+// ReadClock claims no steady duration, because the clock follows the steps of the stores.
+func (b *RelayBackend) ReadClock() clustertime.Reading {
+	return clustertime.Reading{Instant: time.Now(), Time: b.clock.Now()}
+}
+
+func (b *RelayBackend) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult {
+	return b.router.Read(ctx, requests)
+}
+
+func (b *RelayBackend) PrefersSeparateReads() bool { return b.router.PrefersSeparateReads() }
+
+func (b *RelayBackend) Enqueue(entry txn.Entry, done func(error)) { b.enqueuer.Enqueue(entry, done) }
+
+func (b *RelayBackend) ManageSnapshot(ctx context.Context, request *pb.SnapshotRequest) (*pb.SnapshotResult, error) {
+	return b.router.ManageSnapshot(ctx, request)
+}
+
+func (b *RelayBackend) MeasureQueues() flow.Delays { return measureQueues(b.enqueuer, &b.cpuMeter) }
+
+func (b *RelayBackend) Watch(ctx context.Context, emit func(*pb.View)) {
+	b.cluster.Watch(ctx, func(view *pb.View) {
+		settings := b.getSettings()
+		view.LeaseDuration, view.OutcomeRetention = settings.LeaseDuration, settings.OutcomeRetention
+		emit(view)
+	})
+}
+
+// CheckReady returns nil if the relay reaches the leader that takes its entries, and a store of every shard.
+func (b *RelayBackend) CheckReady() error {
+	view := b.cluster.GetView()
+	if view.Topology == nil || view.QueueLeader.Peer.GetLink(membership.LinkEnqueue) == nil ||
+		!view.IsLive(view.QueueLeader.Name) {
+		return txn.ErrUnavailable.Withf("relay %q reaches no leader of the log", b.name)
+	}
+	for index, assignment := range view.Topology.Shards {
+		if !slices.ContainsFunc(topology.GetHolders(assignment.Placement), view.IsLive) {
+			return txn.ErrUnavailable.Withf("relay %q reaches no copy of shard %d", b.name, index)
+		}
+	}
+	return nil
+}
+
+// noData is the replicas and the storage of a process that has none.
+type noData struct{ router.LocalShards }
+
+func (noData) GetStore() *shard.Store { return nil }
+
+func (noData) GetReplica(uint32) *partition.Replica { return nil }
+
+func (noData) RequireReplica(uint32) (*partition.Replica, error) { return nil, membership.ErrNoLeader }
+
+func measureQueues(enqueuer *partition.Enqueuer, cpuMeter *flow.CPUMeter) flow.Delays {
+	delays := enqueuer.GetQueueDelays()
+	delays[flow.StoreCPU] = cpuMeter.GetDelay()
+	cpuMeter.StartProbe()
+	return delays
+}

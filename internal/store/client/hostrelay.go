@@ -1,0 +1,55 @@
+package client
+
+import (
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/seqkv/seqkv/internal/metrics"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
+)
+
+// The relay of a host serves only the primary link. Streams, the lease, batches and the status go to store processes.
+
+var (
+	relayUsers = metrics.Factory.NewGauge(prometheus.GaugeOpts{
+		Name: "seqkv_node_uses_relay", Help: "Nodes of this process that use the relay of their host, and not a store's.",
+	})
+	relayFailureLog = rate.Sometimes{Interval: timing.Cooldown}
+)
+
+// prefersRelay is false while the node is the holder or the standby, whose clock must come from a store process.
+func (c *Client) prefersRelay() bool { return c.config.RelayAddress != "" && c.logCount.Load() == 0 }
+
+// listRelays returns the addresses for the primary link, starting with the preferred one.
+func (c *Client) listRelays() []string {
+	if c.prefersRelay() {
+		return append([]string{c.config.RelayAddress}, c.listAddresses()...)
+	}
+	return c.listAddresses()
+}
+
+// getPrimaryStore returns the address of the primary link if that leads to a store process, or else the preferred one.
+func (c *Client) getPrimaryStore() string {
+	if primary := c.primary.Load(); !primary.isHostRelay {
+		return primary.address
+	}
+	return c.listAddresses()[0]
+}
+
+// logRelayFailure is silent in a cluster that has no relays on hosts.
+func (c *Client) logRelayFailure(err error) {
+	if c.ctx.Err() == nil && store.CheckHostRelays(c.GetView()) == nil {
+		relayFailureLog.Do(func() {
+			slog.Warn("using a store, because the relay cannot serve", "relay", c.config.RelayAddress, "error", err)
+		})
+	}
+}
+
+func countRelayUser(primary *link, change float64) {
+	if primary.isHostRelay {
+		relayUsers.Add(change)
+	}
+}
