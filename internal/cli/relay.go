@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	defaultRelayAddress = "127.0.0.1:7600"
+	defaultRelayAddress = "127.0.0.1:7450"
 	// embeddedRelay is the value of a node's --relay that starts a relay in its process.
 	embeddedRelay = "embedded"
 )

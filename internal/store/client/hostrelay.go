@@ -25,7 +25,7 @@ func (c *Client) prefersRelay() bool { return c.config.RelayAddress != "" && c.l
 
 // listRelays returns the addresses for the primary link, starting with the preferred one.
 func (c *Client) listRelays() []string {
-	if c.prefersRelay() {
+	if c.config.RelayAddress != "" {
 		return append([]string{c.config.RelayAddress}, c.listAddresses()...)
 	}
 	return c.listAddresses()

@@ -335,6 +335,9 @@ func (s *search) runProber(existing *link) {
 	}
 	for delay := time.Millisecond; s.ctx.Err() == nil; delay = timing.DoubleRetryDelay(delay) {
 		address := s.addresses[(s.next.Add(1)-1)%uint64(len(s.addresses))]
+		if address == s.client.config.RelayAddress && !s.client.prefersRelay() && len(s.addresses) > 1 {
+			continue
+		}
 		ctx, cancel := context.WithTimeout(s.ctx, timing.StallTimeout+4*delay)
 		l, err := s.client.dial(ctx, address)
 		cancel()
