@@ -16,7 +16,7 @@ func checkRelayRequest(conn *wire.Conn, frame wire.Frame) error {
 	}
 	switch frame.Type {
 	case transport.TypeSubscribe, transport.TypeBarrier, transport.TypeProbeTerm, transport.TypeRead,
-		transport.TypeSnapshot:
+		transport.TypeSnapshot, transport.TypeBlock:
 		return nil
 	case transport.TypePropose:
 		var request clusterpb.ProposeRequest

@@ -2307,9 +2307,11 @@ func (x *Usage) GetOutcomeBytes() uint64 {
 }
 
 type ProposeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Record    []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	// The addresses of the followers to which the sender has also sent record. From cluster version 6.
+	Holders       []string `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2354,6 +2356,13 @@ func (x *ProposeRequest) GetPartition() uint32 {
 func (x *ProposeRequest) GetRecord() []byte {
 	if x != nil {
 		return x.Record
+	}
+	return nil
+}
+
+func (x *ProposeRequest) GetHolders() []string {
+	if x != nil {
+		return x.Holders
 	}
 	return nil
 }
@@ -3736,10 +3745,11 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0eload_split_key\x18\a \x01(\fR\floadSplitKey\"b\n" +
 	"\x05Usage\x124\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1c.seqkv.cluster.v1.ShardUsageR\x06shards\x12#\n" +
-	"\routcome_bytes\x18\x02 \x01(\x04R\foutcomeBytes\"F\n" +
+	"\routcome_bytes\x18\x02 \x01(\x04R\foutcomeBytes\"`\n" +
 	"\x0eProposeRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record\"g\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\x12\x18\n" +
+	"\aholders\x18\x03 \x03(\tR\aholders\"g\n" +
 	"\rProposeResult\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.seqkv.wire.v1.ErrorR\x05error\x12*\n" +
 	"\x05state\x18\x02 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\"<\n" +

@@ -13,6 +13,8 @@ var (
 		"Size of the records of entries that this process sent to the queue, before compression.")
 	compressedEntryBytes = metrics.NewCounter("seqkv_store_compressed_entry_bytes_total",
 		"Size of the same records after compression.")
+	multicastBytes = metrics.NewCounter("seqkv_store_multicast_bytes_total",
+		"Bytes of records that this process sent to the followers of the log, over all followers.")
 	expandedRecords = metrics.NewCounter("seqkv_store_decompressed_records_total",
 		"Records of entries that this process decompressed.")
 	refusedEnqueues = metrics.NewCounter("seqkv_store_refused_enqueues_total",

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"errors"
+	"hash/crc32"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +33,8 @@ type proposer struct {
 	link         membership.LinkKind
 	selectLeader func() membership.Leader
 	getReplica   func(partition uint32) *Replica
+	// multicaster is nil unless the records also go to the followers.
+	multicaster *multicaster
 
 	mutex       sync.Mutex
 	outstanding []*proposal
@@ -96,6 +99,9 @@ func (p *proposer) send(item *proposal, caller *wire.Caller, done resultFunc) er
 	case caller != nil:
 		item.sendCount++
 		request := &clusterpb.ProposeRequest{Partition: p.leader.Partition, Record: item.data}
+		if p.multicaster != nil {
+			request.Holders = p.multicaster.sendToFollowers(p.leader, item.data)
+		}
 		start := caller.Start
 		if item.data.isLarge() {
 			start = caller.StartLarge
@@ -193,7 +199,8 @@ func (s *Set) ServePropose(conn *wire.Conn, frame wire.Frame) error {
 	if err != nil {
 		return err
 	}
-	err = local.propose(request.Record, nil, func(state *pb.State, err error) {
+	copies := local.Log.NewCopies(request.Record, crc32.ChecksumIEEE([]byte(conn.Peer.Name)), request.Holders)
+	err = local.propose(request.Record, copies, func(state *pb.State, err error) {
 		frame.Release()
 		conn.Reply(frame, &clusterpb.ProposeResult{State: state, Error: wire.EncodeError(err)}, nil)
 	})
