@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // numberEscape cannot occur in a process argument.
@@ -20,10 +22,7 @@ func escapeNegativeNumbers(root *cobra.Command, arguments []string) []string {
 		return escaped
 	}
 	for index := 1; index < len(arguments); index++ {
-		name, followsFlag := strings.CutPrefix(arguments[index-1], "--")
-		flag := command.Flag(name)
-		isFlagValue := followsFlag && flag != nil && flag.NoOptDefVal == ""
-		if !isFlagValue && negativeNumberPattern.MatchString(arguments[index]) {
+		if !isFlagWithValue(command, arguments[index-1]) && negativeNumberPattern.MatchString(arguments[index]) {
 			escaped[index] = numberEscape + arguments[index]
 		}
 	}
@@ -35,4 +34,35 @@ func unescapeNegativeNumbers(arguments []string) []string {
 		arguments[index] = strings.TrimPrefix(argument, numberEscape)
 	}
 	return arguments
+}
+
+// checkMissingFlagValues refuses a flag that would take the next flag as its value, as it does after an empty, unquoted
+// shell variable.
+func checkMissingFlagValues(command *cobra.Command, arguments []string) error {
+	for index := 0; index+1 < len(arguments) && arguments[index] != "--"; index++ {
+		if !isFlagWithValue(command, arguments[index]) {
+			continue
+		}
+		flag, value := arguments[index], arguments[index+1]
+		name, _, _ := strings.Cut(value, "=")
+		if findFlag(command, name) != nil {
+			return fmt.Errorf("%s has no value before %.64s; if that is its value, write %[1]s=%.64[2]s", flag, value)
+		}
+		index++
+	}
+	return nil
+}
+
+// findFlag returns the flag of command that argument names, or nil.
+func findFlag(command *cobra.Command, argument string) *pflag.Flag {
+	if name, isFlag := strings.CutPrefix(argument, "--"); isFlag {
+		return command.Flag(name)
+	}
+	return nil
+}
+
+// isFlagWithValue reports whether argument is a flag of command that takes the next argument as its value.
+func isFlagWithValue(command *cobra.Command, argument string) bool {
+	flag := findFlag(command, argument)
+	return flag != nil && flag.NoOptDefVal == ""
 }

@@ -62,3 +62,23 @@ func TestUnknownOrMissingSubcommandIsAUsageError(t *testing.T) {
 	}
 	require.Zero(t, RunCommand(t.Context(), Environment{}, []string{"cluster", "--help"}, nil, io.Discard, io.Discard))
 }
+
+func TestFlagIsNotTakenForTheValueOfAnother(t *testing.T) {
+	run := func(line string) string {
+		var output strings.Builder
+		// The invalid log level ends a command that has passed the check before it dials.
+		arguments := append([]string{"--log-level=none"}, strings.Fields(line)...)
+		assert.Equal(t, exitUsage, RunCommand(t.Context(), Environment{}, arguments, nil, io.Discard, &output), line)
+		return output.String()
+	}
+	assert.Contains(t, run("put k v --idempotency-key --ttl=30s"),
+		"--idempotency-key has no value before --ttl=30s; if that is its value, write --idempotency-key=--ttl=30s")
+	assert.Contains(t, run("scan --end --json"), "--end has no value")
+	assert.Contains(t, run("cluster status --tls-dir --insecure"), "--tls-dir has no value")
+	for _, line := range []string{
+		"put k v --idempotency-key=--ttl=30s", "put k v --idempotency-key --other", "put -- --idempotency-key --ttl=30s",
+		"put k v --json --ttl=30s",
+	} {
+		assert.Contains(t, run(line), "--log-level is")
+	}
+}

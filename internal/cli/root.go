@@ -78,7 +78,12 @@ func RunCommand(
 	root.SetErr(stderr)
 	hasStarted := false
 	markStart(root, &hasStarted)
-	command, err := root.ExecuteContextC(ctx)
+	// ExecuteContextC reports an unknown command.
+	command, _, _ := root.Find(arguments)
+	err := checkMissingFlagValues(command, arguments)
+	if err == nil {
+		command, err = root.ExecuteContextC(ctx)
+	}
 	if err == nil {
 		return 0
 	}

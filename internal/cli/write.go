@@ -136,8 +136,8 @@ func newTxnCommand(app *application) *cobra.Command {
 		Use:   "txn [FILE]",
 		Short: "Commit a transaction from a file or standard input",
 		Long: "Commit a transaction from FILE or standard input. Each line is one of:\n\n" + txntext.GetSyntax() + `
-Lines that start with # are comments. Put an argument that is empty or has spaces in double
-quotes, with Go escapes such as \n and \xff, or in backquotes, without escapes.`,
+Lines that start with # are comments. Put an argument that is empty, has spaces or looks like an
+option in double quotes, with Go escapes such as \n and \xff, or in backquotes, without escapes.`,
 		Example: `seqkv txn <<EOF
 idempotency-key trade/8812
 require-value player/alice/item/sword iron

@@ -125,7 +125,7 @@ func parseLine(transaction *txn.Transaction, line string) error {
 	if strings.ContainsRune(line, utf8.RuneError) || strings.ContainsRune(line, 0) {
 		return errors.New(`text is not UTF-8; save the file as UTF-8, and write other bytes as "\xff"`)
 	}
-	fields, err := splitFields(line)
+	fields, isQuoted, err := splitFields(line)
 	if err != nil {
 		return err
 	}
@@ -138,15 +138,30 @@ func parseLine(transaction *txn.Transaction, line string) error {
 	}
 	syntax, arguments := statements[index].syntax, fields[1:]
 	maxCount := strings.Count(syntax, " ")
-	if len(arguments) > maxCount || len(arguments) < maxCount-strings.Count(syntax, "[") {
+	minCount := maxCount - strings.Count(syntax, "[")
+	if len(arguments) > maxCount || len(arguments) < minCount {
 		return fmt.Errorf("found %d arguments, expected '%s'; quote an argument that is empty or has spaces",
 			len(arguments), syntax)
+	}
+	// An empty, unquoted shell variable moves the first option into the last required argument.
+	if last := string(fields[minCount]); !isQuoted[minCount] && isOption(syntax, last) {
+		return fmt.Errorf("%s is missing before the option %.64s; if that is the %[1]s, write %.64[2]q",
+			strings.Fields(syntax)[minCount], last)
 	}
 	return statements[index].apply(transaction, arguments)
 }
 
-// splitFields splits a trimmed line at white space outside quotes.
-func splitFields(line string) (fields [][]byte, err error) {
+// isOption reports whether argument has the form of an option in syntax.
+func isOption(syntax, argument string) bool {
+	name, _, hasValue := strings.Cut(strings.ToLower(argument), "=")
+	return slices.ContainsFunc(strings.Split(syntax, "[")[1:], func(option string) bool {
+		optionName, _, takesValue := strings.Cut(strings.TrimRight(option, "] "), "=")
+		return name == optionName && hasValue == takesValue
+	})
+}
+
+// splitFields splits a trimmed line at white space outside quotes. isQuoted has an element for each field.
+func splitFields(line string) (fields [][]byte, isQuoted []bool, err error) {
 	for line != "" {
 		field := line
 		if end := strings.IndexFunc(line, unicode.IsSpace); end >= 0 {
@@ -157,22 +172,22 @@ func splitFields(line string) (fields [][]byte, err error) {
 		case '"', '`':
 			quoted, err := strconv.QuotedPrefix(line)
 			if err != nil {
-				return nil, fmt.Errorf("argument %.64q has no closing quote or an invalid escape", line)
+				return nil, nil, fmt.Errorf("argument %.64q has no closing quote or an invalid escape", line)
 			}
 			length = len(quoted)
 			if next, size := utf8.DecodeRuneInString(line[length:]); size > 0 && !unicode.IsSpace(next) {
-				return nil, fmt.Errorf("expected a space after %.64q", quoted)
+				return nil, nil, fmt.Errorf("expected a space after %.64q", quoted)
 			}
 			field, _ = strconv.Unquote(quoted)
 		case '\'', '‘', '“', '„':
 			// Taking these literally would store the quotes.
-			return nil, fmt.Errorf("argument %.64q starts with %c; use straight double quotes or backquotes",
+			return nil, nil, fmt.Errorf("argument %.64q starts with %c; use straight double quotes or backquotes",
 				field, first)
 		}
-		fields = append(fields, []byte(field))
+		fields, isQuoted = append(fields, []byte(field)), append(isQuoted, line[0] == '"' || line[0] == '`')
 		line = strings.TrimLeftFunc(line[length:], unicode.IsSpace)
 	}
-	return fields, nil
+	return fields, isQuoted, nil
 }
 
 func addMutation(transaction *txn.Transaction, mutation txn.Mutation) error {

@@ -65,19 +65,24 @@ func TestParseGivesSameResultForEverySavedForm(t *testing.T) {
 
 func TestParseErrorsNameLineAndCause(t *testing.T) {
 	for line, expected := range map[string]string{
-		"set a b":              `unknown statement "set"`,
-		"put a two words":      "option is \"words\", expected ttl=DURATION, such as ttl=30s; quote an argument",
-		"put a":                "found 1 arguments",
-		`put a "b`:             "no closing quote",
-		`put a "b"c`:           "expected a space",
-		"put a 'b'":            "use straight double quotes",
-		"put a “b”":            "use straight double quotes",
-		"put a \xe9":           "not UTF-8",
-		"add a 1,000":          `DELTA is "1,000"`,
-		"add a 1 min=":         `min is ""`,
-		"add a 1 min=1 min=2":  "at most once",
-		"require-version a -1": `VERSION is "-1"`,
-		"idempotency-key b":    "only once",
+		"set a b":                `unknown statement "set"`,
+		"put a two words":        "option is \"words\", expected ttl=DURATION, such as ttl=30s; quote an argument",
+		"put a":                  "found 1 arguments",
+		`put a "b`:               "no closing quote",
+		`put a "b"c`:             "expected a space",
+		"put a 'b'":              "use straight double quotes",
+		"put a “b”":              "use straight double quotes",
+		"put a \xe9":             "not UTF-8",
+		"add a 1,000":            `DELTA is "1,000"`,
+		"add a 1 min=":           `min is ""`,
+		"add a 1 min=1 min=2":    "at most once",
+		"require-version a -1":   `VERSION is "-1"`,
+		"idempotency-key b":      "only once",
+		"put a ttl=30s":          `VALUE is missing before the option ttl=30s; if that is the VALUE, write "ttl=30s"`,
+		"put a TTL=":             "VALUE is missing",
+		"idempotency-key ttl=1h": "KEY is missing",
+		"add a min=0":            "DELTA is missing",
+		"add a clamp":            "DELTA is missing",
 	} {
 		_, err := Parse([]byte("idempotency-key a\r\n\r\n" + line))
 		require.ErrorIs(t, err, txn.ErrInvalidArgument)
@@ -88,6 +93,15 @@ func TestParseErrorsNameLineAndCause(t *testing.T) {
 	require.ErrorContains(t, err, "line 2: idempotency_key: key is empty")
 	_, err = Parse([]byte("# put a b\n"))
 	require.ErrorContains(t, err, "no mutation or condition")
+}
+
+func TestOptionIsDataIfQuotedOrOutOfPosition(t *testing.T) {
+	transaction, err := Parse([]byte("put a \"ttl=30s\"\nput ttl=1s `ttl=30s`\nput a ttl\nput a min=0\nrequire-value a ttl=30s"))
+	require.NoError(t, err)
+	for index, expected := range []string{"ttl=30s", "ttl=30s", "ttl", "min=0"} {
+		require.Equal(t, expected, string(transaction.Mutations[index].Value))
+		require.Zero(t, transaction.Mutations[index].TTL)
+	}
 }
 
 func FuzzParse(f *testing.F) {
