@@ -169,3 +169,32 @@ func TestPutIsNotSentAfterItsSigningDeadline(t *testing.T) {
 	require.ErrorIs(t, CreateObject(ctx, objects, "object", []byte("hidden"), allowAttempt), errSignedTooLate)
 	require.ErrorIs(t, objects.CheckExists(ctx, "object"), fs.ErrNotExist)
 }
+
+func TestConflictWithAnotherWriteIsRetried(t *testing.T) {
+	t.Parallel()
+	var conflictCount atomic.Int64
+	objects := openProxiedBucket(t, s3test.StartServer(t), func(request *http.Request, _ func()) int {
+		if request.Method != http.MethodGet && request.Method != http.MethodHead && conflictCount.Add(-1) >= 0 {
+			return http.StatusConflict
+		}
+		return 0
+	})
+	ctx := t.Context()
+	for index, write := range []func() error{
+		func() error { return CreateObject(ctx, objects, "object", []byte("abc"), allowAttempt) },
+		func() error { return objects.Replace(ctx, "object", []byte("abc"), []byte("bc")) },
+		func() error { return objects.Overwrite(ctx, "object", []byte("c")) },
+		func() error { return PutIfAbsent(ctx, objects, "other", nil) },
+		func() error { return objects.Delete(ctx, "other") },
+	} {
+		conflictCount.Store(maxAttempts - 1)
+		assert.NoError(t, write(), "write %d", index)
+	}
+	requireContent(t, objects, "object", "c")
+	conflictCount.Store(maxAttempts - 1)
+	assert.True(t, objects.(*bucket).enforcesConditions(ctx))
+	// A conflict never leads to a write without the condition.
+	conflictCount.Store(maxAttempts)
+	require.ErrorContains(t, objects.Replace(ctx, "object", []byte("c"), nil), "5 attempts failed")
+	requireContent(t, objects, "object", "c")
+}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -76,10 +75,7 @@ func (b *bucket) putNextVersion(
 			options.SetMatchETag(entityTag)
 		}
 		info, err = b.putVersion(ctx, name, data, options)
-		if minio.ToErrorResponse(err).StatusCode == http.StatusConflict {
-			// Another conditional write was in progress.
-			continue
-		} else if !isConditionRefused(err) {
+		if !isConditionRefused(err) {
 			return info, err
 		}
 		current, currentTag, readErr := b.getVersion(ctx, name, "")

@@ -70,10 +70,13 @@ func (b *bucket) runAttempt(
 // isRefusal reports whether err is a response that another attempt would get too.
 func isRefusal(err error) bool {
 	response, _ := errors.AsType[minio.ErrorResponse](err)
-	status := response.StatusCode
-	if status == http.StatusNotImplemented {
+	switch status := response.StatusCode; status {
+	case http.StatusNotImplemented:
 		return true
+	// A conflict is one with another write of the object, which may be an abandoned attempt of the same call.
+	case http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusConflict:
+		return false
+	default:
+		return status >= http.StatusBadRequest && status < http.StatusInternalServerError && response.Code != "RequestTimeout"
 	}
-	return status >= http.StatusBadRequest && status < http.StatusInternalServerError &&
-		status != http.StatusRequestTimeout && status != http.StatusTooManyRequests && response.Code != "RequestTimeout"
 }

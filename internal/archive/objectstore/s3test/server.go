@@ -43,6 +43,8 @@ const (
 	ProxyNotFound
 	// Delay responds with status 504, and applies the request in ApplyDelayedRequests.
 	Delay
+	// Conflict responds with status 409, as S3 does to a conditional write while another write of the key is in progress.
+	Conflict
 )
 
 // MethodList stands for a GET of the bucket.
@@ -129,6 +131,8 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	case fault == Deny:
 		writer.WriteHeader(http.StatusForbidden)
+	case fault == Conflict:
+		writeResponse(writer, request, None, http.StatusConflict, []byte("<Error><Code>ConditionalRequestConflict</Code></Error>"))
 	case fault == ProxyPage:
 		writeResponse(writer, request, None, http.StatusOK, []byte("<html><body>Maintenance</body></html>"))
 	case fault == ProxyNotFound:
