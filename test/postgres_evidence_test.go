@@ -46,19 +46,17 @@ func TestNodeReportsLostCommitsToRestartedGateway(t *testing.T) {
 	waitForQuery(t, stale, "SELECT count(*) > 0 FROM seqkv.lost_commits")
 }
 
-func TestNodePreventsNewClusterOnEmptyServer(t *testing.T) {
+func TestOnlyInitStartsClusterOnEmptyServer(t *testing.T) {
 	t.Parallel()
 	database := pgtest.StartCluster(t)
 	primary := database.GetPrimary()
 	c := startCluster(t, harness.Options{Options: devcluster.Options{PostgresURL: primary.GetURL(), NodeCount: 1}})
 	commit(t, c.Clients[0], newPut("key", "value"))
-	status, err := c.GetStatus(t.Context())
-	require.NoError(t, err)
 	gateway := c.Stores[0]
 	killAll(c.Stores)
 	require.NoError(t, primary.Query(t.Context(), "ALTER SCHEMA seqkv RENAME TO hidden"))
 	require.NoError(t, gateway.Start())
-	waitForGatewayLog(t, gateway, "expects cluster")
+	waitForGatewayLog(t, gateway, "seqkv init --backend postgres")
 
 	// This fails if the gateway has created a schema.
 	require.NoError(t, primary.Query(t.Context(), "ALTER SCHEMA hidden RENAME TO seqkv"))
@@ -66,6 +64,10 @@ func TestNodePreventsNewClusterOnEmptyServer(t *testing.T) {
 
 	gateway.Kill()
 	require.NoError(t, primary.Query(t.Context(), "ALTER SCHEMA seqkv RENAME TO hidden"))
-	gateway.Command = append(gateway.Command, "--postgres-accept-lost-commits", status.ClusterId)
+	for _, expected := range []string{"initialized the cluster", "nothing was changed"} {
+		output, err := c.RunCommand(t.Context(), "init", "--backend", "postgres", "--postgres-url", primary.GetURL())
+		require.NoError(t, err)
+		require.Contains(t, string(output), expected)
+	}
 	require.NoError(t, gateway.Restart(newTimeoutContext(t, harness.RecoveryTimeout)))
 }

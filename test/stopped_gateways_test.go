@@ -38,14 +38,14 @@ func TestLastGatewayIdentifiesCluster(t *testing.T) {
 
 func TestGatewayRemovesAddressOfOtherCluster(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t,
-		harness.Options{Options: devcluster.Options{PostgresURL: pgtest.StartCluster(t).GetURL(), NodeCount: 1}})
-	status, err := cluster.GetStatus(t.Context())
+	url := pgtest.StartCluster(t).GetURL()
+	cluster := startCluster(t, harness.Options{Options: devcluster.Options{PostgresURL: url, NodeCount: 1}})
+	_, err := cluster.RunCommand(t.Context(), "init", "--backend=postgres", "--postgres-url", url, "--postgres-schema=other")
 	require.NoError(t, err)
 	reused := cluster.Stores[:2]
 	reused[0].Kill()
 	for _, gateway := range reused {
-		gateway.Command = append(gateway.Command, "--postgres-schema=other", "--postgres-accept-lost-commits", status.ClusterId)
+		gateway.Command = append(gateway.Command, "--postgres-schema=other")
 		require.NoError(t, gateway.Restart(t.Context()))
 	}
 	old, err := client.Open(t.Context(),

@@ -10,24 +10,33 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/client"
+	"github.com/seqkv/seqkv/internal/store/postgres"
 )
 
 const defaultInitTimeout = time.Minute
+
+// foreignInitFlags has, per value of --backend, the flags of the other backend.
+var foreignInitFlags = map[string][]string{
+	"bundled":  {"postgres-url", "postgres-schema", "postgres-ignore-setting"},
+	"postgres": {"stores", "replicas", "queue-partitions", "dedicated-log", "manual-placement", "split-keys"},
+}
 
 func init() { registerCommand(newInitCommand) }
 
 func newInitCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init",
-		Short: "Turn running, empty store processes into a cluster",
+		Short: "Start a new, empty cluster",
 		Long: `Turn running, empty store processes into a cluster. It waits for stores that are still starting.
-If the stores have a cluster already, it changes nothing; use 'seqkv cluster' to change one.`,
-		Example: "  seqkv init --stores 127.0.0.1:7500,127.0.0.1:7501,127.0.0.1:7502",
+With --backend postgres, it creates the schema instead, and needs no running gateway.
+If there is a cluster already, it changes nothing; use 'seqkv cluster' to change one.`,
+		Example: "  seqkv init --stores 127.0.0.1:7500,127.0.0.1:7501,127.0.0.1:7502\n" +
+			"  seqkv init --backend postgres --postgres-url postgres://seqkv@db-1,db-2,db-3/game",
 		GroupID: groupOperate,
 		Args:    cobra.NoArgs,
 	}
 	flags := command.Flags()
-	addresses := flags.StringSlice("stores", nil, "addresses of all store processes (required)")
+	addresses := flags.StringSlice("stores", nil, "addresses of all store processes (required for the bundled backend)")
 	layout := &clusterpb.InitRequest{}
 	flags.Uint32Var(&layout.ReplicaCount, "replicas", 3, "copies of each shard and queue partition: 3 or 5")
 	flags.Uint32Var(&layout.PartitionCount, "queue-partitions", 0,
@@ -37,30 +46,56 @@ If the stores have a cluster already, it changes nothing; use 'seqkv cluster' to
 	flags.BoolVar(&layout.IsManual, "manual-placement", false, "split, merge and rebalance shards only by command")
 	splitKeys := flags.StringSlice("split-keys", nil,
 		"first key of each shard but the first (default: split automatically)")
-	timeout := flags.Duration("timeout", defaultInitTimeout, "longest wait for the stores")
-	_ = command.MarkFlagRequired("stores")
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		operator, err := app.newOperator(*addresses)
-		if err != nil {
-			return err
+	timeout := flags.Duration("timeout", defaultInitTimeout, "longest wait for the stores or the database")
+	backendName := flags.String("backend", "bundled", "bundled or postgres")
+	var database postgres.Config
+	addDatabaseFlags(flags, &database)
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		otherFlags, isKnown := foreignInitFlags[*backendName]
+		if !isKnown {
+			return newUsageError("--backend is %q, expected bundled or postgres", *backendName)
+		}
+		for _, name := range otherFlags {
+			if isOnCommandLine(flags, name) {
+				return newUsageError("--%s does not apply to --backend %s", name, *backendName)
+			}
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
-		layout.SplitKeys = convertKeys(*splitKeys)
-		isNew, err := operator.Initialize(ctx, layout)
+		var isNew bool
+		switch {
+		case *backendName == "bundled":
+			layout.SplitKeys = convertKeys(*splitKeys)
+			isNew, err = app.initializeStores(ctx, *addresses, layout)
+		case database.URL == "":
+			err = errNoPostgresURL
+		default:
+			isNew, err = postgres.Initialize(ctx, database)
+		}
 		if err != nil {
 			return err
 		}
-		message := "the stores have a cluster already; nothing was changed"
+		message := "there is a cluster already; nothing was changed"
 		if isNew {
-			message, err = "initialized the cluster", operator.WaitUntilSettled(ctx, 1, func(bundled.Progress) {})
+			message = "initialized the cluster"
 		}
-		if err == nil {
-			_, err = fmt.Fprintln(command.OutOrStdout(), message)
-		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), message)
 		return err
 	}
 	return command
+}
+
+func (app *application) initializeStores(
+	ctx context.Context, addresses []string, layout *clusterpb.InitRequest,
+) (isNew bool, err error) {
+	operator, err := app.newOperator(addresses)
+	if err != nil {
+		return false, err
+	}
+	if isNew, err = operator.Initialize(ctx, layout); err != nil || !isNew {
+		return false, err
+	}
+	return true, operator.WaitUntilSettled(ctx, 1, func(bundled.Progress) {})
 }
 
 func (app *application) newOperator(addresses []string) (*bundled.Operator, error) {

@@ -46,8 +46,6 @@ const (
 // storeSettings is what every backend gets from 'seqkv store'.
 type storeSettings struct {
 	endpoint *wire.Endpoint
-	// listener is not served until the backend is open.
-	listener *net.TCPListener
 	// address is where other processes reach endpoint.
 	address                                        string
 	leaseDuration, outcomeRetention, feedRetention time.Duration
@@ -95,7 +93,7 @@ func newStoreCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "store",
 		Short: "Run a store process",
-		Long: `Run a store process. Start all stores of a new cluster, then run 'seqkv init' once.
+		Long: `Run a store process. A new cluster needs 'seqkv init' once, with either backend.
 SIGTERM waits for recovering peers, hands over leadership and moves the nodes to other stores.`,
 		Example: "  seqkv store --name store-1 --listen 127.0.0.1:7500 --data-dir data/store-1 \\\n" +
 			"      --peers 127.0.0.1:7500,127.0.0.1:7501,127.0.0.1:7502",
@@ -157,8 +155,6 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 			return err
 		}
 		settings.endpoint.Address = settings.address
-		// The simulation has another type of listener, and runs no gateway.
-		settings.listener, _ = listener.(*net.TCPListener)
 		if app.ownsProcess {
 			// The threads are governed during the shutdown too.
 			go platform.GovernProcs(context.WithoutCancel(command.Context()))

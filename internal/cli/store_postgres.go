@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/postgres"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -18,22 +17,29 @@ import (
 // so a larger one only adds page faults on the read path.
 const gatewayGCPercent = 100
 
+var errNoPostgresURL = newUsageError("the postgres backend requires --postgres-url")
+
 func init() { storeBackends["postgres"] = addPostgresFlags }
 
-func addPostgresFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
-	var config postgres.Config
+// addDatabaseFlags adds the flags that 'seqkv init' and 'seqkv store' share.
+func addDatabaseFlags(flags *pflag.FlagSet, config *postgres.Config) {
 	flags.StringVar(&config.URL, "postgres-url", "",
 		"URL of the primary and its standbys (required for the postgres backend); "+
 			"pass a password in SEQKV_POSTGRES_URL or a passfile, which other users cannot see")
 	flags.StringVar(&config.Schema, "postgres-schema", postgres.DefaultSchema,
-		"schema of the cluster's tables, created on the first start")
+		"schema of the cluster's tables")
 	flags.StringSliceVar(&config.IgnoredSettings, "postgres-ignore-setting", nil,
 		"start although this setting is unsafe: "+strings.Join(postgres.IgnorableSettings, " or "))
+}
+
+func addPostgresFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
+	var config postgres.Config
+	addDatabaseFlags(flags, &config)
 	flags.StringVar(&config.AcceptLostCommits, "postgres-accept-lost-commits", "",
 		"ID of a cluster whose database has lost commits: give them up and continue as a new cluster")
 	return func(ctx context.Context, settings storeSettings) (store.Backend, error) {
 		if config.URL == "" {
-			return nil, newUsageError("the postgres backend requires --postgres-url")
+			return nil, errNoPostgresURL
 		}
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(gatewayGCPercent)
@@ -42,13 +48,7 @@ func addPostgresFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 		config.FeedRetention = settings.feedRetention
 		config.MemoryBytes, config.LeaseDuration, config.OutcomeRetention = settings.memoryBytes,
 			settings.leaseDuration, settings.outcomeRetention
-		config.FindClusterMember = func(ctx context.Context) *pb.Hello {
-			return settings.endpoint.FindClient(ctx, settings.listener, store.Service, func(peer *pb.Hello) bool {
-				// The steps of a restore do not stop the old cluster's archiver, which is named after its command.
-				return peer.ClusterId != "" && peer.ClusterId != config.AcceptLostCommits && peer.Name != "seqkv archive"
-			})
-		}
-		// Without a cluster ID, this endpoint does not keep a new gateway from creating its schema.
+		// Without a cluster ID, this endpoint gets the handshake of a gateway of any cluster.
 		// Its address distinguishes it from a client.
 		anonymous := &wire.Endpoint{Name: config.Name, Address: config.Address, ClientTLS: settings.endpoint.ClientTLS}
 		config.FetchClusterID = func(ctx context.Context, address string) string {

@@ -91,6 +91,9 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := os.RemoveAll(c.getPath(manifestFileName)); err != nil {
 		return err
 	}
+	if err := c.initializeDatabase(ctx); err != nil {
+		return err
+	}
 	if err := startAll(ctx, c.Stores, "/healthz"); err != nil {
 		return err
 	}
@@ -130,8 +133,30 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	return waitForAll(ctx, c.GetProcesses(), "/readyz")
 }
 
+// initializeDatabase precedes the start of the gateways, which do not listen until their schema exists.
+func (c *Cluster) initializeDatabase(ctx context.Context) error {
+	if c.layout.Initialized || c.options.PostgresURL == "" {
+		return nil
+	}
+	arguments := []string{"init", "--backend", BackendPostgres, "--postgres-url", c.options.PostgresURL}
+	for index, flag := range c.options.StoreFlags {
+		switch name, _, hasValue := strings.Cut(flag, "="); {
+		case name != "--postgres-schema" && name != "--postgres-ignore-setting":
+		case hasValue || index+1 == len(c.options.StoreFlags):
+			arguments = append(arguments, flag)
+		default:
+			arguments = append(arguments, flag, c.options.StoreFlags[index+1])
+		}
+	}
+	if _, err := c.RunCommand(ctx, arguments...); err != nil && !isInitOfVersion5(err) {
+		return err
+	}
+	c.layout.Initialized = true
+	return c.saveLayout()
+}
+
 func (c *Cluster) initialize(ctx context.Context) error {
-	if c.layout.Initialized || c.options.PostgresURL != "" {
+	if c.layout.Initialized {
 		return nil
 	}
 	arguments := []string{"init", "--stores", strings.Join(c.StoreAddresses, ",")}

@@ -126,7 +126,8 @@ func TestGatewayDoesNotStartBesideSecondPrimary(t *testing.T) {
 			database: &database{hosts: hosts, schema: f.config.Schema, ignoredSettings: f.config.IgnoredSettings},
 		}
 		s := starting.database.newSession()
-		require.ErrorContains(t, starting.initialize(t.Context(), s, hostIndex), "is not the only primary", hostIndex)
+		require.NoError(t, s.findPrimary(t.Context(), hostIndex))
+		require.ErrorContains(t, starting.loadCluster(t.Context(), s), "is not the only primary", hostIndex)
 		s.close()
 	}
 	old.Kill()

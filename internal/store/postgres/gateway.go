@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"regexp"
 	"slices"
@@ -65,9 +66,6 @@ type Config struct {
 	// AcceptLostCommits is a cluster ID. If the schema has that ID, Open gives up the commits that the
 	// database has lost, and continues as a new cluster. Otherwise it has no effect.
 	AcceptLostCommits string
-	// FindClusterMember, if set, returns the handshake of a process that dials this gateway before ctx ends and
-	// already belongs to a cluster, or nil. Open then creates no schema.
-	FindClusterMember func(ctx context.Context) *pb.Hello
 	// FetchClusterID, if set, returns the cluster ID of the store process at address, or "" if none answers.
 	FetchClusterID func(ctx context.Context, address string) string
 	// WallClock defaults to time.Now. It sets cluster time only if no other gateway is running.
@@ -149,8 +147,6 @@ type Gateway struct {
 	hasHadClient             atomic.Bool
 	// serverRuns are those of the last server that had newestConfirmed.
 	serverRuns atomic.Pointer[[]serverRun]
-	// clusterMember is the first result of Config.FindClusterMember that was not nil.
-	clusterMember *pb.Hello
 	// Each of these has the result of the last attempt.
 	roundError, appendError, heartbeatError, flushError lastError
 	isShuttingDown                                      atomic.Bool
@@ -161,33 +157,23 @@ type Gateway struct {
 
 var _ store.Backend = (*Gateway)(nil)
 
-// Open checks the server's settings, creates the schema if it is absent, and starts the gateway.
+// Open checks the server's settings and starts the gateway. The schema must come from Initialize.
 // ctx bounds only the start. No error or log line of a gateway has the password.
 func Open(ctx context.Context, config Config) (*Gateway, error) {
-	config.Schema, config.MemoryBytes = cmp.Or(config.Schema, DefaultSchema), cmp.Or(config.MemoryBytes,
-		defaultMemoryBytes)
+	config.Schema = cmp.Or(config.Schema, DefaultSchema)
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	config.timing = cmp.Or(config.timing, defaultTiming)
 	config.timing.stallTimeout = cmp.Or(config.timing.stallTimeout, defaultTiming.stallTimeout)
 	if config.WallClock == nil {
 		config.WallClock = time.Now
 	}
-	if !schemaPattern.MatchString(config.Schema) {
-		return nil, txn.ErrInvalidArgument.Withf("PostgreSQL schema is %.80q, expected a match of %s",
-			config.Schema, schemaPattern)
-	}
-	for _, name := range config.IgnoredSettings {
-		if !slices.Contains(IgnorableSettings, name) {
-			return nil, txn.ErrInvalidArgument.Withf("ignored PostgreSQL setting is %.80q, expected one of %q",
-				name, IgnorableSettings)
-		}
-	}
-	hosts, err := parseURL(config.URL, "seqkv "+config.Name)
+	d, err := newDatabase(config, "seqkv "+config.Name)
 	if err != nil {
-		return nil, txn.ErrInvalidArgument.Withf("%w", err)
+		return nil, err
 	}
 	g := &Gateway{
 		config:     config,
-		database:   &database{hosts: hosts, schema: config.Schema, ignoredSettings: config.IgnoredSettings},
+		database:   d,
 		failureLog: rate.Sometimes{Interval: logInterval},
 		entries:    waitQueue[pendingEntry]{wake: make(chan struct{}, 1)},
 		batches:    waitQueue[pendingBatch]{wake: make(chan struct{}, 1)},
@@ -196,7 +182,7 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 		heartbeatRequested: make(chan struct{}, 1), maintenanceSession: make(chan *session, 1),
 		logReadSlots: make(chan struct{}, maxConcurrentLogReads), evidenceSlot: make(chan struct{}, 1),
 	}
-	if err := g.retryInitialize(ctx); err != nil {
+	if err := d.retryOnPrimary(ctx, g.loadCluster); err != nil {
 		return nil, err
 	}
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
@@ -216,12 +202,37 @@ func Open(ctx context.Context, config Config) (*Gateway, error) {
 	return g, nil
 }
 
-func (g *Gateway) retryInitialize(ctx context.Context) error {
-	s := g.database.newSession()
+func newDatabase(config Config, applicationName string) (*database, error) {
+	config.Schema = cmp.Or(config.Schema, DefaultSchema)
+	if !schemaPattern.MatchString(config.Schema) {
+		return nil, txn.ErrInvalidArgument.Withf("PostgreSQL schema is %.80q, expected a match of %s",
+			config.Schema, schemaPattern)
+	}
+	for _, name := range config.IgnoredSettings {
+		if !slices.Contains(IgnorableSettings, name) {
+			return nil, txn.ErrInvalidArgument.Withf("ignored PostgreSQL setting is %.80q, expected one of %q",
+				name, IgnorableSettings)
+		}
+	}
+	hosts, err := parseURL(config.URL, applicationName)
+	if err != nil {
+		return nil, txn.ErrInvalidArgument.Withf("%w", err)
+	}
+	return &database{hosts: hosts, schema: config.Schema, ignoredSettings: config.IgnoredSettings}, nil
+}
+
+// retryOnPrimary calls run on each host that accepts writes in turn, until it succeeds, fails permanently or openTimeout ends.
+func (d *database) retryOnPrimary(ctx context.Context, run func(context.Context, *session) error) error {
+	s := d.newSession()
 	defer s.close()
-	deadline := time.Now().Add(openTimeout)
+	deadline, failureLog := time.Now().Add(openTimeout), rate.Sometimes{Interval: logInterval}
 	for attempt := 0; ; attempt++ {
-		err := g.initialize(ctx, s, attempt)
+		err := s.findPrimary(ctx, attempt)
+		if err == nil {
+			runContext, cancel := context.WithTimeout(ctx, openTimeout/2)
+			err = run(runContext, s)
+			cancel()
+		}
 		// The classes are authorization, unknown database, and access rule or syntax.
 		if err == nil || errors.Is(err, errIncompatible) || errors.Is(err, errLostCommits) ||
 			hasErrorClass(err, "28", "3D", "42") {
@@ -230,26 +241,26 @@ func (g *Gateway) retryInitialize(ctx context.Context) error {
 		if time.Now().After(deadline) {
 			return txn.ErrUnavailable.Withf("PostgreSQL confirmed no commit within %s: %w", openTimeout, err)
 		}
-		g.logFailure("waiting for PostgreSQL", err)
+		failureLog.Do(func() { slog.Warn("waiting for PostgreSQL", "error", err) })
 		if !wakeup.Sleep(ctx, retryDelay) {
-			return ctx.Err()
+			return errors.Join(ctx.Err(), err)
 		}
 	}
 }
 
-func (g *Gateway) initialize(ctx context.Context, s *session, hostIndex int) (err error) {
-	if err := s.findPrimary(ctx, hostIndex); err != nil {
+func (g *Gateway) loadCluster(ctx context.Context, s *session) error {
+	hasTables, err := s.hasTables(ctx)
+	if err != nil {
 		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, openTimeout/2)
-	defer cancel()
-	if err := g.checkSchemaCreation(ctx, s); err != nil {
-		return err
+	} else if !hasTables {
+		// The error is not final, because another host may have the schema, or the address may move.
+		return fmt.Errorf("schema %q has no cluster; make the URL lead to the server that has it, "+
+			"or start a new, empty one with 'seqkv init --backend postgres'", g.config.Schema)
 	}
 	if err := s.checkServer(ctx); err != nil {
 		return err
 	}
-	if err := s.createSchema(ctx); err != nil {
+	if err := s.addRelations(ctx); err != nil {
 		return err
 	}
 	if g.clusterID, err = g.database.readControl(ctx, s.connection); err != nil {

@@ -28,9 +28,16 @@ func newConfig(servers *pgcluster.Cluster) Config {
 	return Config{URL: servers.GetURL(), Schema: fmt.Sprint("test_", schemaCount.Add(1))}
 }
 
+func initializeAndOpen(t testing.TB, config Config) (*Gateway, error) {
+	if _, err := Initialize(t.Context(), config); err != nil {
+		return nil, err
+	}
+	return Open(t.Context(), config)
+}
+
 func openGateway(t testing.TB, config Config, name string) *Gateway {
 	config.Name, config.Address = name, name+":1"
-	gateway, err := Open(t.Context(), config)
+	gateway, err := initializeAndOpen(t, config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, gateway.Close()) })
 	return gateway
@@ -99,7 +106,7 @@ func TestOpen(t *testing.T) {
 		require.NoError(t, primary.Query(t.Context(),
 			"CREATE ROLE game LOGIN PASSWORD 'secret'; CREATE SCHEMA "+config.Schema+" AUTHORIZATION game"))
 		config.URL, config.timing = fmt.Sprintf("postgres://game:secret@%s/postgres", primary.Address), fastTiming
-		_, err := Open(t.Context(), config)
+		_, err := initializeAndOpen(t, config)
 		require.ErrorContains(t, err, `GRANT pg_read_all_stats TO "game"`)
 		require.NoError(t, primary.Query(t.Context(), `GRANT pg_read_all_stats TO "game"`))
 		d := storetest.NewDriver(t, openGateways(t, config, 1))
@@ -158,16 +165,23 @@ func TestOpen(t *testing.T) {
 			{"synchronous_commit", "remote_write"}, {standbySetting, ""},
 		} {
 			name, value := setting[0], setting[1]
+			config := newConfig(servers)
+			_, err := Initialize(t.Context(), config)
+			require.NoError(t, err)
+			var previous string
+			require.NoError(t, primary.Query(t.Context(), "SHOW "+name, &previous))
 			require.NoError(t, primary.SetSetting(t.Context(), name, value))
 			waitForCondition(t, primary, fmt.Sprintf("SELECT current_setting('%s') = '%s'", name, value))
-			config := newConfig(servers)
-			_, err := Open(t.Context(), config)
+			_, err = Open(t.Context(), config)
+			require.ErrorContains(t, err, name+" is "+value)
+			_, err = Initialize(t.Context(), newConfig(servers))
 			require.ErrorContains(t, err, name+" is "+value)
 			if slices.Contains(IgnorableSettings, name) {
 				config.IgnoredSettings = []string{name}
 				require.NoError(t, openGateway(t, config, "ignoring").Close())
 			}
-			require.NoError(t, primary.Query(t.Context(), "ALTER SYSTEM RESET "+name))
+			require.NoError(t, primary.SetSetting(t.Context(), name, previous))
+			waitForCondition(t, primary, fmt.Sprintf("SELECT current_setting('%s') <> '%s'", name, value))
 		}
 	})
 }
@@ -188,7 +202,9 @@ func TestPasswordIsNeverReported(t *testing.T) {
 	} {
 		_, err := Open(t.Context(), Config{URL: fmt.Sprintf(format, address)})
 		require.Error(t, err, format)
-		assert.NotContains(t, err.Error()+output.String(), "hunter2", format)
+		_, initErr := Initialize(t.Context(), Config{URL: fmt.Sprintf(format, address)})
+		require.Error(t, initErr, format)
+		assert.NotContains(t, err.Error()+initErr.Error()+output.String(), "hunter2", format)
 	}
 }
 

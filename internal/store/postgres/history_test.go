@@ -76,7 +76,7 @@ func TestLogIsKeptForFeedsAfterAllGatewaysRestart(t *testing.T) {
 		rotationInterval: 20 * time.Millisecond,
 	}
 	config.Name, config.Address = "first", "first:1"
-	first, err := Open(t.Context(), config)
+	first, err := initializeAndOpen(t, config)
 	require.NoError(t, err)
 	d := storetest.NewDriver(t, []store.Backend{first})
 	d.Apply(d.NewWinner(storetest.Put("key", "value")))

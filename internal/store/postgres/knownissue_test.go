@@ -68,21 +68,6 @@ func TestKnownIssueLostIDDatedAheadIsUndecided(t *testing.T) {
 	knownissue.ExpectFailure(t, "suspect-3", symptom)
 }
 
-func TestKnownIssueEmptyServerAtTheOnlyAddressStartsANewCluster(t *testing.T) {
-	t.Parallel()
-	servers := pgtest.StartCluster(t)
-	config := newPrimaryConfig(servers)
-	first := openGateway(t, config, "gateway")
-	expected := first.GetClusterID()
-	require.NoError(t, first.Close())
-	execute(t, servers.GetPrimary(), "DROP SCHEMA %s CASCADE", config.Schema)
-	var symptom error
-	if actual := openGateway(t, config, "gateway").GetClusterID(); actual != expected {
-		symptom = fmt.Errorf("gateway serves the new cluster %s", actual)
-	}
-	knownissue.ExpectFailure(t, "postgres-empty-server", symptom)
-}
-
 // A locked row stands for the time that the delete of tens of millions of rows takes.
 func TestKnownIssueLongRangeDeleteRefusesOtherCommits(t *testing.T) {
 	t.Parallel()

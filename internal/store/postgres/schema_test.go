@@ -26,12 +26,30 @@ func TestEmptyServerStartsNoSecondCluster(t *testing.T) {
 	// An expected absence has no condition to wait for. A slow machine can only make the test pass.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	_, err := Open(ctx, config)
+	_, err := Initialize(ctx, config)
 	require.Error(t, err)
 	var hasSchema bool
 	require.NoError(t,
 		empty.Query(t.Context(), fmt.Sprintf("SELECT to_regnamespace('%s') IS NOT NULL", config.Schema), &hasSchema))
 	require.False(t, hasSchema)
+}
+
+func TestGatewayStartsNoClusterOnEmptyServer(t *testing.T) {
+	t.Parallel()
+	servers := pgtest.StartCluster(t)
+	config := newPrimaryConfig(servers)
+	for _, expected := range []bool{true, false} {
+		isNew, err := Initialize(t.Context(), config)
+		require.NoError(t, err)
+		require.Equal(t, expected, isNew)
+	}
+	execute(t, servers.GetPrimary(), "DROP SCHEMA %s CASCADE", config.Schema)
+	// An expected absence has no condition to wait for. A slow machine can only make the test pass.
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := Open(ctx, config)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	waitForCondition(t, servers.GetPrimary(), fmt.Sprintf("SELECT to_regnamespace('%s') IS NULL", config.Schema))
 }
 
 func TestAddedSequenceBelongsToTheOwnerOfTheTables(t *testing.T) {
