@@ -125,6 +125,8 @@ are in [docs/performance.md](../docs/performance.md).
 One file per bug: who found it, its cause, the fix or the failed attempts, its test and its cost. The cost of all fixes together is in
 [docs/performance.md](../docs/performance.md).
 
+- [An empty shell variable turned an option into a value](bugs/option-taken-for-value.md)
+- [An erasure failed on a conflict with its own abandoned write](bugs/bucket-conflict-was-permanent.md)
 - [Approved stops ended all commits (outage-9)](approved-stops-ended-commits.md)
 - [A base that spanned a forced recovery was published](archive-base-across-recovery.md)
 - [An archiver exits after a forced recovery that has lost no commit](archive-discarded-batch-without-commit.md)
@@ -286,7 +288,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [The simulation did not recognize a planted loss of commits](planted-bug-has-new-symptom.md)
 - [A damaged position on every copy lost all rows](position-lost-on-all-copies.md)
 - [PostgreSQL: a base backup was taken for a standby (outage-17)](postgres-base-backup-taken-for-standby.md)
-- [PostgreSQL: an empty server started a second cluster](postgres-empty-server-started-cluster.md)
+- [PostgreSQL: an empty server started a second cluster](bugs/postgres-empty-server-started-cluster.md)
 - [PostgreSQL: a long backup slowed each flush (outage-19)](postgres-flush-during-long-backup.md)
 - [PostgreSQL: deletes cannot free a full volume (open)](postgres-full-volume.md)
 - [PostgreSQL: a gateway marked the server that had every commit](postgres-intact-server-marked.md)
