@@ -26,6 +26,14 @@ const (
 
 var entryBuffers = sync.Pool{New: func() any { return new(txn.Entry) }}
 
+// submission has what the sequencer has said about an entry, apart from its outcome.
+type submission struct {
+	// wasDeferred says that it has requested a resend.
+	wasDeferred bool
+	// refusal is set if it has discarded the only copy of the entry. There is then no outcome.
+	refusal *txn.Refusal
+}
+
 // Commit enqueues transaction and waits for its outcome.
 func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
 	if err := transaction.Validate(); err != nil {
@@ -39,8 +47,8 @@ func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.O
 	defer cancel()
 	buffer := entryBuffers.Get().(*txn.Entry)
 	*buffer = txn.EncodeEntryInto(*buffer, transaction, n.origin)
-	var wasDeferred bool
-	outcome, err := n.decideEntry(ctx, *buffer, &wasDeferred)
+	var submitted submission
+	outcome, err := n.decideEntry(ctx, *buffer, &submitted)
 	// A connection copies a small entry at once, but may still be sending a large one.
 	if cap(*buffer) <= lane.MaxSmallBytes {
 		entryBuffers.Put(buffer)
@@ -48,7 +56,10 @@ func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.O
 	switch {
 	case err != nil:
 		n.limiter.ReleaseFailed(admitted, flow.StageCommit, err)
-	case outcome.Status == txn.StatusConflict || wasDeferred:
+	case submitted.refusal != nil:
+		n.limiter.Release(admitted)
+		return nil, n.reportRefusal(ctx, transaction, submitted.refusal, admitted.Start)
+	case outcome.Status == txn.StatusConflict || submitted.wasDeferred:
 		// The sequencer may have withheld the verdict, so the latency does not show the load.
 		n.limiter.Release(admitted)
 	default:
@@ -65,7 +76,7 @@ func (n *Node) GetOutcome(ctx context.Context, id txn.ID) (*txn.Outcome, error) 
 	if outcome, err := n.LookupOutcome(ctx, id); outcome != nil || err != nil {
 		return outcome, err
 	}
-	return n.decideEntry(ctx, txn.EncodeQuery(id, n.origin), new(bool))
+	return n.decideEntry(ctx, txn.EncodeQuery(id, n.origin), new(submission))
 }
 
 // LookupOutcome returns the outcome of id, or nil while it is undecided.
@@ -132,7 +143,7 @@ func (n *Node) checkIDLead(id txn.ID) error {
 	return nil
 }
 
-func (n *Node) decideEntry(ctx context.Context, entry txn.Entry, wasDeferred *bool) (*txn.Outcome, error) {
+func (n *Node) decideEntry(ctx context.Context, entry txn.Entry, submitted *submission) (*txn.Outcome, error) {
 	id := entry.ID()
 	if n.checkIDLead(id) != nil {
 		// Cluster time can step forward when all stores restart, and another node may have seen that first.
@@ -150,7 +161,7 @@ func (n *Node) decideEntry(ctx context.Context, entry txn.Entry, wasDeferred *bo
 	if ctx.Err() != nil {
 		return nil, txn.AsError(ctx.Err()).WithID(id)
 	}
-	result, err := n.submitEntry(ctx, entry, wasDeferred)
+	result, err := n.submitEntry(ctx, entry, submitted)
 	if err != nil {
 		return nil, err.WithID(id)
 	}
@@ -166,11 +177,11 @@ func isRefusal(err error) bool {
 		errors.Is(err, txn.ErrInvalidArgument) || errors.Is(err, txn.ErrMalformed)
 }
 
-// submitEntry sends entry, again after each failure, until it has a result or time runs out. It sets
-// wasDeferred if the sequencer requests a resend.
-func (n *Node) submitEntry(ctx context.Context, entry txn.Entry, wasDeferred *bool) (verdict.Result, *txn.Error) {
+// submitEntry sends entry, again after each failure, until it has a result or time runs out. It fills in
+// submitted.
+func (n *Node) submitEntry(ctx context.Context, entry txn.Entry, submitted *submission) (verdict.Result, *txn.Error) {
 	start, startState := time.Now(), n.store.GetView().GetState()
-	w := n.waiters.add(entry.ID())
+	w := n.waiters.add(entry.ID(), entry.Hash())
 	sent := n.store.Enqueue(entry, w.deliverFailure)
 	defer func() { n.waiters.remove(w, sent.Forget()) }()
 	n.requestStoreWait()
@@ -180,7 +191,8 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry, wasDeferred *bo
 	// Once an attempt has an unknown effect, lastErr is set, and a refusal no longer ends the call.
 	var lastErr error
 	var retry <-chan struct{}
-	var isRefused bool
+	// mayHaveCopy says that the queue may have entry twice. A deferral has consumed its copy.
+	var isRefused, mayHaveCopy bool
 	isLarge := len(entry) > lane.MaxSmallBytes
 	for w.timer.Reset(n.commitLatency.GetTimeout(timing.LinkTimeout)); ; {
 		select {
@@ -194,6 +206,13 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry, wasDeferred *bo
 					event.result.Outcome.Status != txn.StatusConflict {
 					n.commitLatency.Observe(latency)
 				}
+				if event.result.Refusal != nil && mayHaveCopy {
+					// The other copy may get an outcome, which a refusal would deny.
+					ctx, cancel := context.WithDeadline(ctx, start.Add(timing.CallTimeout))
+					defer cancel()
+					return n.submitEntry(ctx, txn.EncodeQuery(entry.ID(), n.origin), submitted)
+				}
+				submitted.refusal = event.result.Refusal
 				// This call may have run the entry, and its outcome may have been dropped since.
 				if event.result.Outcome.Status == txn.StatusExpired && (lastErr != nil || event.isLookedUp) &&
 					entry.Hash() != (txn.Hash{}) &&
@@ -212,9 +231,10 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry, wasDeferred *bo
 			}
 		case <-retry:
 			resends.Inc()
+			mayHaveCopy = true
 			retry, lastSendAge, sent = nil, time.Since(start), n.store.Enqueue(entry, w.deliverFailure)
 		case <-w.deferred:
-			*wasDeferred = true
+			submitted.wasDeferred = true
 			// Otherwise the enqueue has failed, which leads to a resend too.
 			if sent.Forget() {
 				lastErr, lastSendAge, sent = errDeferred, time.Since(start), n.store.Enqueue(entry, w.deliverFailure)

@@ -186,9 +186,12 @@ func (n *Node) waitOnStore() {
 type verdictHandler struct{ node *Node }
 
 func (h verdictHandler) HandleResult(result verdict.Result) {
-	if result.Outcome.Status == txn.StatusDeferred {
+	switch result.Outcome.Status {
+	case txn.StatusDeferred:
 		h.node.waiters.requestResend(result.Outcome.ID)
-	} else {
+	case txn.StatusRefused:
+		h.node.waiters.deliverRefusal(result)
+	default:
 		h.node.waiters.deliver(result, false)
 	}
 }

@@ -22,7 +22,7 @@ func TestUnreadableOutcomeDoesNotBlockOtherLookups(t *testing.T) {
 			n.ctx, n.cancel = context.WithCancel(t.Context())
 			defer n.tasks.Wait()
 			defer n.cancel()
-			unreadable, readable := n.waiters.add(txn.ID{1}), n.waiters.add(txn.ID{2})
+			unreadable, readable := n.waiters.add(txn.ID{1}, txn.Hash{}), n.waiters.add(txn.ID{2}, txn.Hash{})
 			var isShardAvailable atomic.Bool
 			lookUp := func(ctx context.Context, ids []txn.ID) (results []verdict.Result, _ error) {
 				if slices.Contains(ids, unreadable.id) && !isShardAvailable.Load() {

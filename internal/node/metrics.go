@@ -11,6 +11,8 @@ func newCounter(name, help string) prometheus.Counter {
 }
 
 var (
+	contentionRefusals = newCounter("seqkv_contention_refusals_total",
+		"Commits refused because a key that they read had a full queue of retries. 'seqkv top' names the key.")
 	fallbackLookups = newCounter("seqkv_fallback_lookups_total",
 		"Outcome lookups started by the last-resort timer.")
 	unparseableVerdicts = newCounter("seqkv_unparseable_verdicts_total",

@@ -24,7 +24,8 @@ type event struct {
 
 // waiter is one call that waits for the outcome of an ID.
 type waiter struct {
-	id txn.ID
+	id   txn.ID
+	hash txn.Hash
 	// events has room for the one result and the one failure that can be outstanding.
 	events         chan event
 	deliverFailure func(wire.Frame, error)
@@ -49,16 +50,18 @@ var idleWaiters = sync.Pool{New: func() any {
 type waiterTable struct {
 	mutex sync.Mutex
 	byID  map[txn.ID]*waiter
+
+	closedKeys closedKeys
 }
 
-func (t *waiterTable) add(id txn.ID) *waiter {
+func (t *waiterTable) add(id txn.ID, hash txn.Hash) *waiter {
 	w := idleWaiters.Get().(*waiter)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.byID == nil {
 		t.byID = make(map[txn.ID]*waiter)
 	}
-	w.id, w.next = id, t.byID[id]
+	w.id, w.hash, w.next = id, hash, t.byID[id]
 	t.byID[id] = w
 	return w
 }
@@ -67,21 +70,45 @@ func (t *waiterTable) add(id txn.ID) *waiter {
 func (t *waiterTable) remove(w *waiter, isReusable bool) {
 	w.timer.Stop()
 	t.mutex.Lock()
-	if head := t.byID[w.id]; head != nil {
-		for pointer := &head; *pointer != nil; pointer = &(*pointer).next {
-			if *pointer == w {
-				*pointer = w.next
-				break
-			}
-		}
-		t.byID[w.id] = head
-		if head == nil {
-			delete(t.byID, w.id)
-		}
-	}
+	t.unlink(w)
 	t.mutex.Unlock()
 	if isReusable && len(w.events)+len(w.deferred) == 0 {
 		idleWaiters.Put(w)
+	}
+}
+
+// unlink requires t.mutex.
+func (t *waiterTable) unlink(w *waiter) {
+	head := t.byID[w.id]
+	if head == nil {
+		return
+	}
+	for pointer := &head; *pointer != nil; pointer = &(*pointer).next {
+		if *pointer == w {
+			*pointer = w.next
+			break
+		}
+	}
+	t.byID[w.id] = head
+	if head == nil {
+		delete(t.byID, w.id)
+	}
+}
+
+// deliverRefusal gives result to the oldest waiter for its ID and content. A refusal speaks for one entry, and those
+// of the other waiters get their own verdicts.
+func (t *waiterTable) deliverRefusal(result verdict.Result) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var oldest *waiter
+	for w := t.byID[result.Outcome.ID]; w != nil; w = w.next {
+		if w.hash == result.Hash {
+			oldest = w
+		}
+	}
+	if oldest != nil {
+		t.unlink(oldest)
+		oldest.events <- event{result: result, receiveTime: time.Now()}
 	}
 }
 

@@ -61,7 +61,7 @@ var (
 	entries = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "seqkv_sequencer_entries_total",
 		Help: "Queue entries in durable batches, by result. Skipped entries are resends, expired IDs and " +
-			"deferred entries.",
+			"deferred or refused entries.",
 	}, []string{"result"})
 	entriesByStatus = [...]prometheus.Counter{
 		store.StatusSkipped:       entries.WithLabelValues("skipped"),
@@ -73,10 +73,11 @@ var (
 	}
 	reservationEvents = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "seqkv_sequencer_reservation_events_total",
-		Help: "Conflict verdicts withheld, entries deferred, and reservations that a retry used or that expired.",
+		Help: "Conflict verdicts withheld, entries deferred or refused, and reservations that a retry used or that expired.",
 	}, []string{"event"})
 	withheldVerdicts    = reservationEvents.WithLabelValues("withheld")
 	deferredEntries     = reservationEvents.WithLabelValues("deferred")
+	refusedEntries      = reservationEvents.WithLabelValues("refused")
 	usedReservations    = reservationEvents.WithLabelValues("used")
 	expiredReservations = reservationEvents.WithLabelValues("expired")
 )
@@ -93,6 +94,7 @@ func countEntries(b *resolver.Batch) {
 	}
 	withheldVerdicts.Add(float64(b.ReservationCounts.Withheld))
 	deferredEntries.Add(float64(b.ReservationCounts.Deferred))
+	refusedEntries.Add(float64(b.ReservationCounts.Refused))
 	usedReservations.Add(float64(b.ReservationCounts.Used))
 	expiredReservations.Add(float64(b.ReservationCounts.Expired))
 }

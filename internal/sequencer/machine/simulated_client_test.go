@@ -104,7 +104,8 @@ func (s *simulation) pushVerdict(id txn.ID, status txn.Status) {
 		return
 	}
 	delete(s.retryingClients, id)
-	if status == txn.StatusCommitted || c.stopsAfterConflict || c.retryTimeout != 0 && s.now-c.start >= c.retryTimeout {
+	if status == txn.StatusCommitted || status == txn.StatusRefused || c.stopsAfterConflict ||
+		c.retryTimeout != 0 && s.now-c.start >= c.retryTimeout {
 		c.latency = s.now - c.start
 		if c.onFinish != nil {
 			c.onFinish(status)

@@ -1,5 +1,7 @@
 package reservation
 
+import "math"
+
 const (
 	indexSlots = 1 << 13
 	// maxSearchSteps limits the elements that the searches for one entry or one reservation reject. A search that
@@ -57,6 +59,9 @@ func (n *hashNode) unlink() {
 	n.next, n.link = nil, nil
 }
 
+// noOrder is the order of a first attempt, which is younger than every reservation.
+const noOrder = math.MaxUint64
+
 // search looks for an active reservation that is older than order.
 type search struct {
 	order     uint64
@@ -71,17 +76,17 @@ func (s *search) takeStep() bool {
 	return s.stepCount < maxSearchSteps
 }
 
-// findHashes returns a match that has one of hashes in x, or nil.
-func (s *search) findHashes(x *hashIndex, hashes []uint64) *Reservation {
+// findHashes returns a match that has one of hashes in x, and that hash, or nil.
+func (s *search) findHashes(x *hashIndex, hashes []uint64) (*Reservation, uint64) {
 	for _, hash := range hashes {
 		for node := x.getChain(hash); node != nil; node = node.next {
 			if node.hash == hash && s.isMatch(node.owner) {
-				return node.owner
+				return node.owner, hash
 			}
 			if node.hash == hash && !s.takeStep() {
-				return nil
+				return nil, 0
 			}
 		}
 	}
-	return nil
+	return nil, 0
 }

@@ -1,6 +1,7 @@
 package reservation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/txn"
@@ -77,16 +78,25 @@ func (t *Table) rememberLateRetry(r *Reservation, version uint64, now time.Durat
 	}
 }
 
+func (l *lateRetry) isContinuedBy(attempt *Attempt, signature uint64, now time.Duration) bool {
+	readVersion := attempt.Transaction.ReadVersion
+	return l.signature == signature && readVersion >= l.minReadVersion && readVersion <= l.maxReadVersion &&
+		now-l.releaseTime <= maxSlowAttempt
+}
+
+func (t *Table) hasLateRetry(attempt *Attempt, now time.Duration) bool {
+	return t.lateRetries != nil && slices.ContainsFunc(attempt.Signatures.getValues(), func(signature uint64) bool {
+		return t.lateRetries[signature%lateRetrySlots].isContinuedBy(attempt, signature, now)
+	})
+}
+
 // takeLateRetry removes and returns the record of which attempt is the retry.
 func (t *Table) takeLateRetry(attempt *Attempt, now time.Duration) (late lateRetry, isFound bool) {
 	if t.lateRetries == nil {
 		return late, false
 	}
-	readVersion := attempt.Transaction.ReadVersion
 	for _, signature := range attempt.Signatures.getValues() {
-		slot := &t.lateRetries[signature%lateRetrySlots]
-		if slot.signature == signature && readVersion >= slot.minReadVersion && readVersion <= slot.maxReadVersion &&
-			now-slot.releaseTime <= maxSlowAttempt {
+		if slot := &t.lateRetries[signature%lateRetrySlots]; slot.isContinuedBy(attempt, signature, now) {
 			late, isFound, *slot = *slot, true, lateRetry{}
 		}
 	}

@@ -14,6 +14,7 @@
 // reach MaxDelay during it.
 //
 // A transaction whose attempts outlast MaxDelay gets a long reservation instead, which slowretry.go describes.
+// queue.go bounds the number of losers that wait for one key.
 //
 // Nothing in the Table is needed for safety. See journal/fair-retries.md.
 package reservation
@@ -31,9 +32,9 @@ const (
 	// MaxDelay limits the time for which a reservation is active, and the time after its first deferral
 	// in which an entry can be deferred again. A long reservation has other limits.
 	MaxDelay = 250 * time.Millisecond
-	// maxWait limits the time for which a conflict verdict is withheld, and maxExclusiveAge the age at
-	// which losses alone make a reservation exclusive. Longer times suggest that retries exceed the commit rate of a
-	// key. They then race, which commits more of them, because a race waits for no verdict.
+	// maxWait limits the time for which a conflict verdict is withheld at the head of a queue, and maxExclusiveAge the
+	// age at which losses alone make a reservation exclusive. Longer times suggest that retries exceed the commit rate of
+	// a key. They then race, which commits more of them, because a race waits for no verdict.
 	maxWait         = 100 * time.Millisecond
 	maxExclusiveAge = 2 * maxWait
 	// minTimeout is the shortest time for which a reservation is active.
@@ -41,8 +42,8 @@ const (
 	// maxBypassCount is the number of bypasses after which a reservation is exclusive at any age. A commit bypasses
 	// only one reservation, so a key on which retries race has at most one exclusive attempt in that many commits.
 	maxBypassCount = 32
-	// largeReadCount is the number of reads from which the first reservation is already exclusive.
-	largeReadCount = 64
+	// LargeReadCount is the number of reads from which the first reservation is already exclusive.
+	LargeReadCount = 64
 
 	// Beyond maxCount or maxBytes a loser gets its verdict at once and no entry is deferred.
 	maxCount = 4096
@@ -92,6 +93,7 @@ type Reservation struct {
 	// blocker is the active reservation for which a waiting one was last found to wait. It has that in waiters.
 	blocker *Reservation
 	waiters []*Reservation
+	queueState
 	footprint
 	// readNodes has readHashes while hasIndexedReads is set.
 	readNodes             []hashNode
@@ -101,7 +103,8 @@ type Reservation struct {
 	attemptDuration time.Duration
 	// maxAttemptDuration is the longest of those.
 	maxAttemptDuration time.Duration
-	lossCount          int
+	// lostTurnCount is the part of lossCount in which the reservation was active.
+	lossCount, lostTurnCount int
 	// bypassCount counts the younger entries that committed a write of which this was the oldest reader. It restarts
 	// at an older reservation, which may leave deferred entries that would defeat an exclusive attempt.
 	bypassCount int
@@ -135,6 +138,12 @@ type Table struct {
 	long                                 longReservation
 	// lateRetries is allocated at its first use.
 	lateRetries *[lateRetrySlots]lateRetry
+	// closures has the overloaded keys, each with the time until which it is closed.
+	closures         map[queueKey]time.Duration
+	nextClosureSweep time.Duration
+	// longQueueDeadline is the time until which a queue may have more than racerCount waiters.
+	longQueueDeadline time.Duration
+	delayed           delayedVerdicts
 	// released has verdicts for the current batch.
 	released    []store.Verdict
 	loadedNodes []*hashNode
@@ -148,6 +157,8 @@ type Counts struct {
 	Withheld, Deferred int
 	// Used and Expired count active reservations whose retry did and did not arrive in time.
 	Used, Expired int
+	// Refused counts the entries that a full queue kept out.
+	Refused int
 }
 
 // Find returns the reservation that attempt continues, or nil.
@@ -239,6 +250,9 @@ func findRetried(x *hashIndex, attempt *Attempt) (found *Reservation) {
 func (t *Table) AddLoss(r *Reservation, attempt *Attempt, verdict store.Verdict, now time.Duration) bool {
 	slow, attemptDuration := t.countSlowLoss(r, attempt, now)
 	if r != nil {
+		if r.state == stateActive {
+			r.lostTurnCount++
+		}
 		// A transaction that outlasts every reservation, or loses its exclusive attempt as the oldest reader, may never
 		// commit, and must not stay ahead of the others.
 		if attemptDuration >= MaxDelay || r.order == longOrder || r.isExclusive && r.bypassCount >= maxBypassCount {
@@ -264,15 +278,33 @@ func (t *Table) AddLoss(r *Reservation, attempt *Attempt, verdict store.Verdict,
 // Defer reports whether attempt, which would commit, must be resent instead. r is the result of Find.
 // If it returns true, FinishBatch later returns the verdict that asks for that.
 func (t *Table) Defer(r *Reservation, attempt *Attempt, now time.Duration) bool {
+	if t.deferForReader(r, attempt, now) {
+		return true
+	}
+	if r != nil {
+		return false
+	}
+	head := t.findQueueHead(attempt, now)
+	if head == nil || t.hasLateRetry(attempt, now) {
+		return false
+	}
+	if r = t.addDeferral(nil, head, attempt, MaxDelay, now); r != nil {
+		r.isYielding = true
+	}
+	return r != nil
+}
+
+// deferForReader is Defer for an exclusive reservation that reads a key that attempt writes.
+func (t *Table) deferForReader(r *Reservation, attempt *Attempt, now time.Duration) bool {
 	wasDeferred := r != nil && r.isDeferred
 	if len(t.activeReads.owners) == 0 || wasDeferred && now-r.deferTime >= MaxDelay && t.long.owner == nil {
 		return false
 	}
-	s := search{order: math.MaxUint64}
+	s := search{order: noOrder}
 	if r != nil {
 		s.order = r.order
 	}
-	blocker, id := s.findOldestReader(&t.activeReads, attempt), attempt.Transaction.ID
+	blocker := s.findOldestReader(&t.activeReads, attempt)
 	if blocker == nil {
 		return false
 	}
@@ -294,18 +326,24 @@ func (t *Table) Defer(r *Reservation, attempt *Attempt, now time.Duration) bool 
 		}
 		t.long.deferralCount++
 	}
+	return t.addDeferral(r, blocker, attempt, maxDeferral, now) != nil
+}
+
+// addDeferral is withhold for a request to resend attempt, which waits for blocker.
+func (t *Table) addDeferral(r, blocker *Reservation, attempt *Attempt, maxDeferral, now time.Duration) *Reservation {
+	id := attempt.Transaction.ID
 	r = t.withhold(r, attempt, store.Verdict{Origin: attempt.Origin, Record: txn.NewDeferredRecord(id)}, now)
 	if r == nil {
-		return false
+		return nil
 	}
-	if !wasDeferred {
+	if !r.isDeferred {
 		r.isDeferred, r.deferTime = true, now
 	}
 	r.blocker, r.deadline = blocker, r.deferTime+maxDeferral
 	r.signatureNodes[0] = hashNode{hash: getIDSignature(id), owner: r}
 	t.inactiveSignatures.add(&r.signatureNodes[0])
 	t.Counts.Deferred++
-	return true
+	return r
 }
 
 func (t *Table) canWithhold(r *Reservation) bool {
@@ -322,7 +360,8 @@ func (t *Table) withhold(r *Reservation, attempt *Attempt, verdict store.Verdict
 		r = t.addReservation(now)
 	}
 	r.unlinkSignatures()
-	t.setState(r, stateWaiting, now+maxWait)
+	t.setState(r, stateWaiting, now+MaxQueuedWait)
+	r.queueState = queueState{}
 	t.size -= r.size
 	r.copyFootprint(attempt)
 	t.size += r.size
@@ -411,6 +450,8 @@ func (t *Table) FinishBatch(verdicts []store.Verdict, version uint64, now time.D
 	verdicts, t.released, t.deadline = append(verdicts, t.released...), nil, NoDeadline
 	t.advanceLongReservation(version, now)
 	t.activeWrites.compact()
+	t.forgetClosures(now)
+	verdicts = t.delayed.takeDue(verdicts, now)
 	for index := range t.timers {
 		if now >= t.timers[index].time {
 			if r := t.all[index]; t.advance(r, version, now) {
@@ -468,23 +509,32 @@ func (t *Table) removeEnded() {
 // advanceWaiting reports whether r has stopped waiting. Every older reservation is up to date.
 func (t *Table) advanceWaiting(r *Reservation, now time.Duration) bool {
 	previous := r.blocker
+	isBlocked := previous != nil && previous.state == stateActive
+	hasTimeout := previous != nil && previous.state == stateInactive
+	if r.timeoutCount = min(r.timeoutCount+1, maxTimeoutCount); !hasTimeout {
+		r.timeoutCount = 0
+	}
 	switch {
 	case now >= r.deadline:
+		if isBlocked && !r.isDeferred {
+			previous.queueLengths[r.class]--
+		}
 	case r.needsLongReservation() && t.startLongReservation(r, now):
 		return true
-	case previous != nil && previous.state == stateActive && (previous.isExclusive || !r.isDeferred):
+	case isBlocked && (previous.isExclusive || !r.isDeferred || r.isYielding):
 		return false
 	case r.isDeferred:
 		// The resend probably conflicts now, and an active reservation for it would leave the keys idle.
-	case previous != nil && previous.state == stateInactive && r.lossCount == 1:
+	case hasTimeout && r.lossCount == 1 && (r.position < racerCount || r.timeoutCount == maxTimeoutCount):
 		// The callers on these keys may not retry at all. Each would then add a timeout to the wait.
 	default:
-		r.blocker = t.findBlocker(r)
-		if r.blocker != nil {
+		var readHash uint64
+		if r.blocker, readHash = t.findBlocker(r); r.blocker != nil {
 			if previous == nil {
 				t.Counts.Withheld++
 			}
 			r.bypassCount = 0
+			t.joinQueue(r, readHash, now)
 			return false
 		}
 		// A retry that is known to outlast the reservation would delay other entries for nothing.
@@ -498,15 +548,19 @@ func (t *Table) advanceWaiting(r *Reservation, now time.Duration) bool {
 	return true
 }
 
-// findBlocker returns an older active reservation that writes a key that r reads, or nil. A younger one
-// does not block, so the oldest transaction never waits.
-func (t *Table) findBlocker(r *Reservation) *Reservation {
+// findBlocker returns an older active reservation that writes a key that r reads, and the hash of that read, or nil.
+// A younger one does not block, so the oldest transaction never waits.
+func (t *Table) findBlocker(r *Reservation) (blocker *Reservation, readHash uint64) {
 	s := search{order: r.order}
-	blocker := s.findHashes(&t.activeWrites.byHash, r.readHashes)
-	for index := 0; index < len(r.readRanges) && blocker == nil; index++ {
-		blocker = s.findWriteInRange(&t.activeWrites, r.readRanges[index])
+	if blocker, readHash = s.findHashes(&t.activeWrites.byHash, r.readHashes); blocker != nil {
+		return blocker, readHash
 	}
-	return blocker
+	for _, keyRange := range r.readRanges {
+		if blocker = s.findWriteInRange(&t.activeWrites, keyRange); blocker != nil {
+			return blocker, hashRange(keyRange)
+		}
+	}
+	return nil, 0
 }
 
 func (t *Table) canActivate(r *Reservation) bool {
@@ -514,7 +568,7 @@ func (t *Table) canActivate(r *Reservation) bool {
 }
 
 func (r *Reservation) needsIndexedReads() bool {
-	return r.lossCount > 1 || len(r.readHashes)+len(r.readRanges) >= largeReadCount
+	return r.lossCount > 1 || len(r.readHashes)+len(r.readRanges) >= LargeReadCount
 }
 
 func (t *Table) canIndexReads(r *Reservation) bool {
@@ -533,7 +587,7 @@ func (t *Table) activate(r *Reservation, now time.Duration) {
 
 func (t *Table) setActive(r *Reservation, deadline time.Duration) {
 	t.setState(r, stateActive, deadline)
-	t.activeCount, r.waiters = t.activeCount+1, r.memory.waiters[:0]
+	t.activeCount, r.waiters, r.queueState = t.activeCount+1, r.memory.waiters[:0], queueState{}
 	t.activeWrites.add(r)
 	r.linkSignatures(&t.activeSignatures)
 }
@@ -542,9 +596,9 @@ func (t *Table) setActive(r *Reservation, deadline time.Duration) {
 // stop waiting.
 func (t *Table) GetDeadline() time.Duration {
 	if t.count == 0 {
-		return NoDeadline
+		return t.delayed.getDeadline()
 	}
-	return t.deadline
+	return min(t.deadline, t.delayed.getDeadline())
 }
 
 // TakeWithheld empties t and returns the verdicts that it withheld.
@@ -554,6 +608,7 @@ func (t *Table) TakeWithheld() (verdicts []store.Verdict) {
 			verdicts = append(verdicts, r.verdict)
 		}
 	}
+	verdicts = t.delayed.takeDue(verdicts, NoDeadline)
 	*t = Table{}
 	return verdicts
 }

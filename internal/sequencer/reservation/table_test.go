@@ -278,7 +278,7 @@ func checkAgainstLinearSearch(t *testing.T, table *Table, now time.Duration) {
 			return other.state == stateActive &&
 				slices.ContainsFunc(other.writes, func(w write) bool { return r.hasRead(w.key) })
 		}
-		actual := table.findBlocker(r)
+		actual, _ := table.findBlocker(r)
 		require.Equal(t, slices.ContainsFunc(table.all[:index], isBlocker), actual != nil)
 		require.True(t, actual == nil || isBlocker(actual))
 		if r.state == stateWaiting {

@@ -271,6 +271,9 @@ func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch, clusterTime int64
 		r.rememberDeferral(id)
 		return store.StatusSkipped
 	}
+	if r.refuseAttempt(b, it) {
+		return store.StatusSkipped
+	}
 	r.detail = txn.AppendDetail(r.detail, &r.outcome)
 	start, commitTime := len(b.records), store.GetCommitTime(write)
 	b.records = txn.AppendRecord(b.records, id, it.entry.Hash(), status, r.window.version, commitTime, r.detail)

@@ -43,10 +43,9 @@ func (r *Resolver) rememberDeferral(id txn.ID) {
 
 // updateReservation records r.outcome, the outcome of r.attempt. It reports whether verdict is withheld.
 func (r *Resolver) updateReservation(verdict store.Verdict) bool {
-	// Only a conflict with a write has a version.
-	if r.outcome.Status == txn.StatusConflict && r.outcome.Conflict.Version != 0 {
+	if r.hasLostToWrite() {
 		r.attempt.ReadVersionAge = r.window.getVersionAge(r.attempt.Transaction.ReadVersion, r.now)
-		return r.reservations.AddLoss(r.reservation, r.attempt, verdict, r.now)
+		return r.delayExcessConflict(verdict) || r.reservations.AddLoss(r.reservation, r.attempt, verdict, r.now)
 	}
 	r.reservations.End(r.reservation)
 	return false

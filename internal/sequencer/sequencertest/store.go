@@ -11,6 +11,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 type queuedEntry struct {
@@ -296,6 +297,13 @@ func (s *Store) ListDeferredIDs() iter.Seq[txn.ID] { return maps.Keys(s.deferral
 // resend.
 func (s *Store) CheckVerdict(record txn.Record) error {
 	if record.Status() == txn.StatusDeferred {
+		return nil
+	}
+	if record.Status() == txn.StatusRefused && s.State.ClusterVersion >= wire.ClusterVersion6 {
+		s.Coverage["refused"]++
+		if stored := s.outcomes[record.ID()].record; stored != nil && stored.Status() == txn.StatusCommitted {
+			return fmt.Errorf("transaction %s was refused, but has committed", record.ID())
+		}
 		return nil
 	}
 	id := record.ID()
