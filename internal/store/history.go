@@ -92,6 +92,8 @@ func StreamChangeBatches(
 		batch := changes.Batch
 		if batch.Restore != nil {
 			return NewRestoredError(batch)
+		} else if _, isActivation := GetActivatedRange(batch); isActivation {
+			return NewActivationError(batch)
 		}
 		events, outcomes, buffer = events[:0], outcomes[:0], buffer[:0]
 		var offset uint32

@@ -45,6 +45,12 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 			err = b.shards.ServeUsage(conn, frame)
 		case transport.TypeSnapshot:
 			err = b.shards.ServeSnapshot(conn, frame)
+		case transport.TypeRun:
+			err = b.shards.ServeRun(conn, frame)
+		case transport.TypeStaging:
+			err = b.shards.ServeStaging(conn, frame)
+		case transport.TypeSpread:
+			err = b.controller.ServeSpread(b.ctx, conn, frame)
 		case transport.TypeInit:
 			err = b.controller.ServeInit(b.ctx, conn, frame)
 		case transport.TypeChange:

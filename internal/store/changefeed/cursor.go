@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
@@ -131,6 +132,9 @@ func (c *cursor) processBatch(changes *store.Changes) error {
 	case batch.FirstVersion > c.version+1:
 		return txn.ErrTruncated
 	}
+	if activated, isActivation := store.GetActivatedRange(batch); isActivation {
+		c.failWatchesOf(activated, batch)
+	}
 	for event := range changes.ListEvents() {
 		c.sendEvent(event)
 	}
@@ -145,6 +149,20 @@ func (c *cursor) processBatch(changes *store.Changes) error {
 	c.exhausted = c.exhausted[:0]
 	h.mergeCursor(c)
 	return nil
+}
+
+// failWatchesOf ends the watches that would miss the rows that batch, an activation, adds to keyRange.
+func (c *cursor) failWatchesOf(keyRange txn.Range, batch *pb.Batch) {
+	var affected []*watch
+	c.index.visitRange(keyRange, func(w *watch) {
+		if w.version < batch.LastVersion {
+			affected = append(affected, w)
+		}
+	})
+	for _, w := range affected {
+		c.detach(w)
+		w.subscriber.failWatch(w, store.NewActivationError(batch))
+	}
 }
 
 // matchEvent fills c.matches for event.

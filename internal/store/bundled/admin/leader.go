@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
@@ -58,6 +59,8 @@ func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *
 	topology.UpdateZones(next, view.Reports)
 	topology.AssignReadGroups(next)
 	topology.PlanProgress(next, view.Reports, view.LastReports, l.versions[0].version)
+	bulkLoad := l.config.Cluster.GetState().GetBulkLoad()
+	topology.KeepStagedCopies(next, view.Topology, bulkLoad, view.Reports)
 	// view.Lost excludes pauses of this process, and lastSeen excludes the time before it became the leader.
 	isLost := func(name string) bool {
 		return slices.Contains(view.Lost, name) && now.Sub(l.lastSeen[name]) > l.config.RebuildDelay
@@ -77,7 +80,10 @@ func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *
 	select {
 	case usages := <-l.usages:
 		l.usages = nil
-		l.planner.PlanRound(next, view.Reports, usages)
+		// A part of a load says nothing about the sizes of its shards.
+		if !store.IsBulkLoadOpen(bulkLoad) {
+			l.planner.PlanRound(next, view.Reports, usages)
+		}
 	default:
 	}
 	if l.usages == nil && now.Sub(l.lastFetch) >= l.config.BalanceInterval && view.IsSharded {

@@ -3321,10 +3321,8 @@ type ChangeRequest struct {
 	IsManual *bool `protobuf:"varint,7,opt,name=is_manual,json=isManual,proto3,oneof" json:"is_manual,omitempty"`
 	// Sets Topology.has_default_partition_count, which a partition_count clears.
 	HasDefaultPartitionCount bool `protobuf:"varint,8,opt,name=has_default_partition_count,json=hasDefaultPartitionCount,proto3" json:"has_default_partition_count,omitempty"`
-	// It excludes the other fields.
-	Spread        *SpreadRequest `protobuf:"bytes,60,opt,name=spread,proto3" json:"spread,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ChangeRequest) Reset() {
@@ -3413,76 +3411,6 @@ func (x *ChangeRequest) GetHasDefaultPartitionCount() bool {
 	return false
 }
 
-func (x *ChangeRequest) GetSpread() *SpreadRequest {
-	if x != nil {
-		return x.Spread
-	}
-	return nil
-}
-
-// SpreadRequest divides the empty range of a bulk load into shards, and places those evenly.
-type SpreadRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	// Ascending keys that divide the rows into equal parts.
-	SplitKeys [][]byte `protobuf:"bytes,2,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
-	// Size of the keys and values.
-	ByteCount     uint64 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SpreadRequest) Reset() {
-	*x = SpreadRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[39]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SpreadRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SpreadRequest) ProtoMessage() {}
-
-func (x *SpreadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[39]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SpreadRequest.ProtoReflect.Descriptor instead.
-func (*SpreadRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{39}
-}
-
-func (x *SpreadRequest) GetRange() *KeyRange {
-	if x != nil {
-		return x.Range
-	}
-	return nil
-}
-
-func (x *SpreadRequest) GetSplitKeys() [][]byte {
-	if x != nil {
-		return x.SplitKeys
-	}
-	return nil
-}
-
-func (x *SpreadRequest) GetByteCount() uint64 {
-	if x != nil {
-		return x.ByteCount
-	}
-	return 0
-}
-
 // Description is one process's view of the cluster.
 type Description struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3496,7 +3424,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[40]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3436,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[40]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3449,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Description) GetTopology() *Topology {
@@ -3828,7 +3756,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x06is_new\x18\x01 \x01(\bR\x05isNew\"Z\n" +
 	"\x0eRecoverRequest\x121\n" +
 	"\x12are_copies_current\x18\x01 \x01(\bH\x00R\x10areCopiesCurrent\x88\x01\x01B\x15\n" +
-	"\x13_are_copies_current\"\x8a\x03\n" +
+	"\x13_are_copies_current\"\xd1\x02\n" +
 	"\rChangeRequest\x12#\n" +
 	"\radd_addresses\x18\x01 \x03(\tR\faddAddresses\x12!\n" +
 	"\fremove_names\x18\x02 \x03(\tR\vremoveNames\x12\x1d\n" +
@@ -3838,16 +3766,9 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\x12\x1c\n" +
 	"\trebalance\x18\x06 \x01(\bR\trebalance\x12 \n" +
 	"\tis_manual\x18\a \x01(\bH\x00R\bisManual\x88\x01\x01\x12=\n" +
-	"\x1bhas_default_partition_count\x18\b \x01(\bR\x18hasDefaultPartitionCount\x127\n" +
-	"\x06spread\x18< \x01(\v2\x1f.seqkv.cluster.v1.SpreadRequestR\x06spreadB\f\n" +
+	"\x1bhas_default_partition_count\x18\b \x01(\bR\x18hasDefaultPartitionCountB\f\n" +
 	"\n" +
-	"_is_manual\"\x7f\n" +
-	"\rSpreadRequest\x120\n" +
-	"\x05range\x18\x01 \x01(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x05range\x12\x1d\n" +
-	"\n" +
-	"split_keys\x18\x02 \x03(\fR\tsplitKeys\x12\x1d\n" +
-	"\n" +
-	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"y\n" +
+	"_is_manual\"y\n" +
 	"\vDescription\x126\n" +
 	"\btopology\x18\x01 \x01(\v2\x1a.seqkv.cluster.v1.TopologyR\btopology\x122\n" +
 	"\areports\x18\x02 \x03(\v2\x18.seqkv.cluster.v1.ReportR\areports*i\n" +
@@ -3870,7 +3791,7 @@ func file_seqkv_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(Readiness)(0),          // 0: seqkv.cluster.v1.Readiness
 	(StreamRequest_Kind)(0), // 1: seqkv.cluster.v1.StreamRequest.Kind
@@ -3914,16 +3835,15 @@ var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(*InitResult)(nil),      // 39: seqkv.cluster.v1.InitResult
 	(*RecoverRequest)(nil),  // 40: seqkv.cluster.v1.RecoverRequest
 	(*ChangeRequest)(nil),   // 41: seqkv.cluster.v1.ChangeRequest
-	(*SpreadRequest)(nil),   // 42: seqkv.cluster.v1.SpreadRequest
-	(*Description)(nil),     // 43: seqkv.cluster.v1.Description
-	(*pb.State)(nil),        // 44: seqkv.wire.v1.State
-	(*pb.Span)(nil),         // 45: seqkv.wire.v1.Span
-	(*pb.Guard)(nil),        // 46: seqkv.wire.v1.Guard
-	(*pb.BulkLoad)(nil),     // 47: seqkv.wire.v1.BulkLoad
-	(*pb.Error)(nil),        // 48: seqkv.wire.v1.Error
-	(*pb.ReadRequest)(nil),  // 49: seqkv.wire.v1.ReadRequest
-	(*pb.Row)(nil),          // 50: seqkv.wire.v1.Row
-	(*pb.ReadResult)(nil),   // 51: seqkv.wire.v1.ReadResult
+	(*Description)(nil),     // 42: seqkv.cluster.v1.Description
+	(*pb.State)(nil),        // 43: seqkv.wire.v1.State
+	(*pb.Span)(nil),         // 44: seqkv.wire.v1.Span
+	(*pb.Guard)(nil),        // 45: seqkv.wire.v1.Guard
+	(*pb.BulkLoad)(nil),     // 46: seqkv.wire.v1.BulkLoad
+	(*pb.Error)(nil),        // 47: seqkv.wire.v1.Error
+	(*pb.ReadRequest)(nil),  // 48: seqkv.wire.v1.ReadRequest
+	(*pb.Row)(nil),          // 49: seqkv.wire.v1.Row
+	(*pb.ReadResult)(nil),   // 50: seqkv.wire.v1.ReadResult
 }
 var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: seqkv.cluster.v1.Partition.placement:type_name -> seqkv.cluster.v1.Placement
@@ -3933,7 +3853,7 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	5,  // 4: seqkv.cluster.v1.Topology.partitions:type_name -> seqkv.cluster.v1.Partition
 	7,  // 5: seqkv.cluster.v1.Topology.shards:type_name -> seqkv.cluster.v1.Shard
 	8,  // 6: seqkv.cluster.v1.Identity.topology:type_name -> seqkv.cluster.v1.Topology
-	44, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
+	43, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
 	8,  // 8: seqkv.cluster.v1.Snapshot.topology:type_name -> seqkv.cluster.v1.Topology
 	6,  // 9: seqkv.cluster.v1.Holdings.extents:type_name -> seqkv.cluster.v1.Extent
 	6,  // 10: seqkv.cluster.v1.Holdings.damaged_extents:type_name -> seqkv.cluster.v1.Extent
@@ -3944,13 +3864,13 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	14, // 15: seqkv.cluster.v1.PartialCopy.skipped:type_name -> seqkv.cluster.v1.Loss
 	13, // 16: seqkv.cluster.v1.Loss.rows:type_name -> seqkv.cluster.v1.KeyRange
 	13, // 17: seqkv.cluster.v1.Loss.outcomes:type_name -> seqkv.cluster.v1.KeyRange
-	45, // 18: seqkv.cluster.v1.ReplicaReport.decided_spans:type_name -> seqkv.wire.v1.Span
-	46, // 19: seqkv.cluster.v1.ReplicaReport.observed_record:type_name -> seqkv.wire.v1.Guard
+	44, // 18: seqkv.cluster.v1.ReplicaReport.decided_spans:type_name -> seqkv.wire.v1.Span
+	45, // 19: seqkv.cluster.v1.ReplicaReport.observed_record:type_name -> seqkv.wire.v1.Guard
 	6,  // 20: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
 	6,  // 21: seqkv.cluster.v1.StoredPosition.extents:type_name -> seqkv.cluster.v1.Extent
-	47, // 22: seqkv.cluster.v1.StoredPosition.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
+	46, // 22: seqkv.cluster.v1.StoredPosition.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
 	8,  // 23: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
-	44, // 24: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
+	43, // 24: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
 	15, // 25: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
 	6,  // 26: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
 	16, // 27: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
@@ -3964,29 +3884,27 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	6,  // 35: seqkv.cluster.v1.ReplayReport.extent:type_name -> seqkv.cluster.v1.Extent
 	13, // 36: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
 	23, // 37: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
-	48, // 38: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
-	44, // 39: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
+	47, // 38: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
+	43, // 39: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
 	27, // 40: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
 	29, // 41: seqkv.cluster.v1.Vote.filters:type_name -> seqkv.cluster.v1.BatchFilter
-	49, // 42: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
+	48, // 42: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
 	32, // 43: seqkv.cluster.v1.SharedRanges.ranges:type_name -> seqkv.cluster.v1.SharedRange
-	50, // 44: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
-	51, // 45: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
+	49, // 44: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
+	50, // 45: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
 	1,  // 46: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
 	6,  // 47: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
 	2,  // 48: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
 	6,  // 49: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
 	6,  // 50: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
 	6,  // 51: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
-	42, // 52: seqkv.cluster.v1.ChangeRequest.spread:type_name -> seqkv.cluster.v1.SpreadRequest
-	13, // 53: seqkv.cluster.v1.SpreadRequest.range:type_name -> seqkv.cluster.v1.KeyRange
-	8,  // 54: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
-	18, // 55: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	8,  // 52: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
+	18, // 53: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_cluster_proto_init() }
@@ -4008,7 +3926,7 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_cluster_v1_cluster_proto_rawDesc), len(file_seqkv_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   41,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

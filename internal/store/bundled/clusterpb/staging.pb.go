@@ -227,6 +227,69 @@ func (x *StagingReport) GetReady() []*KeyRange {
 	return nil
 }
 
+// SpreadRequest divides the empty range of a bulk load into shards, and places those evenly.
+type SpreadRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// Ascending keys that divide the rows into equal parts.
+	SplitKeys [][]byte `protobuf:"bytes,2,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
+	// Size of the keys and values.
+	ByteCount     uint64 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpreadRequest) Reset() {
+	*x = SpreadRequest{}
+	mi := &file_seqkv_cluster_v1_staging_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpreadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpreadRequest) ProtoMessage() {}
+
+func (x *SpreadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_staging_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpreadRequest.ProtoReflect.Descriptor instead.
+func (*SpreadRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_staging_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SpreadRequest) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *SpreadRequest) GetSplitKeys() [][]byte {
+	if x != nil {
+		return x.SplitKeys
+	}
+	return nil
+}
+
+func (x *SpreadRequest) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 var File_seqkv_cluster_v1_staging_proto protoreflect.FileDescriptor
 
 const file_seqkv_cluster_v1_staging_proto_rawDesc = "" +
@@ -247,7 +310,13 @@ const file_seqkv_cluster_v1_staging_proto_rawDesc = "" +
 	"\rStagingReport\x122\n" +
 	"\x06served\x18\x01 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x06served\x122\n" +
 	"\x06staged\x18\x02 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x06staged\x120\n" +
-	"\x05ready\x18\x03 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x05readyB9Z7github.com/seqkv/seqkv/internal/store/bundled/clusterpbb\x06proto3"
+	"\x05ready\x18\x03 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x05ready\"\x7f\n" +
+	"\rSpreadRequest\x120\n" +
+	"\x05range\x18\x01 \x01(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x05range\x12\x1d\n" +
+	"\n" +
+	"split_keys\x18\x02 \x03(\fR\tsplitKeys\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCountB9Z7github.com/seqkv/seqkv/internal/store/bundled/clusterpbb\x06proto3"
 
 var (
 	file_seqkv_cluster_v1_staging_proto_rawDescOnce sync.Once
@@ -261,23 +330,25 @@ func file_seqkv_cluster_v1_staging_proto_rawDescGZIP() []byte {
 	return file_seqkv_cluster_v1_staging_proto_rawDescData
 }
 
-var file_seqkv_cluster_v1_staging_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_seqkv_cluster_v1_staging_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_seqkv_cluster_v1_staging_proto_goTypes = []any{
 	(*RunChunk)(nil),       // 0: seqkv.cluster.v1.RunChunk
 	(*StagingRequest)(nil), // 1: seqkv.cluster.v1.StagingRequest
 	(*StagingReport)(nil),  // 2: seqkv.cluster.v1.StagingReport
-	(*KeyRange)(nil),       // 3: seqkv.cluster.v1.KeyRange
+	(*SpreadRequest)(nil),  // 3: seqkv.cluster.v1.SpreadRequest
+	(*KeyRange)(nil),       // 4: seqkv.cluster.v1.KeyRange
 }
 var file_seqkv_cluster_v1_staging_proto_depIdxs = []int32{
-	3, // 0: seqkv.cluster.v1.RunChunk.range:type_name -> seqkv.cluster.v1.KeyRange
-	3, // 1: seqkv.cluster.v1.StagingReport.served:type_name -> seqkv.cluster.v1.KeyRange
-	3, // 2: seqkv.cluster.v1.StagingReport.staged:type_name -> seqkv.cluster.v1.KeyRange
-	3, // 3: seqkv.cluster.v1.StagingReport.ready:type_name -> seqkv.cluster.v1.KeyRange
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 0: seqkv.cluster.v1.RunChunk.range:type_name -> seqkv.cluster.v1.KeyRange
+	4, // 1: seqkv.cluster.v1.StagingReport.served:type_name -> seqkv.cluster.v1.KeyRange
+	4, // 2: seqkv.cluster.v1.StagingReport.staged:type_name -> seqkv.cluster.v1.KeyRange
+	4, // 3: seqkv.cluster.v1.StagingReport.ready:type_name -> seqkv.cluster.v1.KeyRange
+	4, // 4: seqkv.cluster.v1.SpreadRequest.range:type_name -> seqkv.cluster.v1.KeyRange
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_staging_proto_init() }
@@ -292,7 +363,7 @@ func file_seqkv_cluster_v1_staging_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_cluster_v1_staging_proto_rawDesc), len(file_seqkv_cluster_v1_staging_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

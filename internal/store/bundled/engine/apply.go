@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -35,12 +36,20 @@ func (e *Engine) applyBatches(ctx context.Context, batches []*store.Changes, met
 	if err := e.waitForMemory(ctx); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(batches, func(changes *store.Changes) bool { return changes.Batch.BulkLoad != nil }) {
+		e.bulkMutex.Lock()
+		defer e.bulkMutex.Unlock()
+		batches = slices.Clone(batches)
+	}
 	return e.writeSnapshots(writeOptions{isAccessed: true}, func(latest *snapshot) ([]*snapshot, error) {
 		snapshots := make([]*snapshot, len(batches))
 		for index, changes := range batches {
 			latest = latest.newSuccessor()
 			if err := latest.addBatch(changes.Batch); err != nil {
 				return nil, err
+			}
+			if changes.Batch.BulkLoad != nil {
+				batches[index] = e.enterBulkPhase(latest, changes)
 			}
 			if metadata != nil {
 				latest.Metadata = metadata
@@ -103,10 +112,18 @@ func (e *Engine) DropRange(ctx context.Context, keyRange txn.Range) error {
 	}
 	var err error
 	for start, end := keyRange.Start, rowcache.NormalizeEnd(keyRange.End); err == nil && rowcache.IsBelow(start, end); {
-		err = e.writeWithinBudget(ctx, writeOptions{}, func(*Position) error {
-			start = e.cache.DeleteRangeStep(start, end)
+		if err = e.waitForMemory(ctx); err != nil {
+			break
+		}
+		e.bulkMutex.Lock()
+		err = e.write(writeOptions{}, func(position *Position) error {
+			start, position.Bulk = e.cache.DeleteRangeStep(start, end), position.Bulk.removeStaged(keyRange)
+			if !rowcache.IsBelow(start, end) {
+				position.Bulk = position.Bulk.removeMissing(keyRange)
+			}
 			return nil
 		})
+		e.bulkMutex.Unlock()
 	}
 	return err
 }
@@ -196,6 +213,7 @@ func (e *Engine) writeSnapshots(options writeOptions, change func(latest *snapsh
 	}
 	result, last := e.cache.FinishWrite(), snapshots[len(snapshots)-1]
 	last.garbage, last.dirtiedBytes = result.Garbage, result.DirtiedBytes
+	e.latestBulk.Store(last.Bulk)
 	now := time.Now()
 	for _, next := range snapshots {
 		h.publish(next, now, options.discardsHistory)

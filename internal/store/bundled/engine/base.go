@@ -16,6 +16,7 @@ type baseSnapshot struct {
 	stamp rowcache.Stamp
 	// sequence is that of the last batch in the checkpoint.
 	sequence uint64
+	bulk     *BulkState
 	data     *pebble.Snapshot
 }
 

@@ -204,7 +204,7 @@ func (e *Engine) makeCheckpoint(s *snapshot) error {
 		return e.reportError(err)
 	}
 	e.durableStamp = s.stamp
-	checkpoint, h := &baseSnapshot{stamp: s.stamp, sequence: s.Sequence, data: e.db.NewSnapshot()}, &e.history
+	checkpoint, h := &baseSnapshot{stamp: s.stamp, sequence: s.Sequence, bulk: s.Bulk, data: e.db.NewSnapshot()}, &e.history
 	h.mutex.Lock()
 	h.durable, h.dirtySince = s.Position, s.supersededAt
 	if e.expiresAtCheckpoints.Load() {

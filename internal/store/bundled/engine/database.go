@@ -24,6 +24,7 @@ const (
 	// From firstUnfilteredLevel on, a level can be too large for its filters to stay in the block cache.
 	// A read that misses a filter loads all of it, which is 70 times the size of the block that it saves.
 	firstUnfilteredLevel = 4
+	blockBytes           = 8 << 10
 	// maxManifestBytes bounds the history that Open replays.
 	maxManifestBytes = 4 << 20
 	// warmingBlockCacheBytes is the block cache while the row cache is loaded. That reads each block once, so a
@@ -93,7 +94,7 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 	for level := range options.Levels {
 		options.TargetFileSizes[level] = int64(e.options.getTableBytes())
 		options.Levels[level] = pebble.LevelOptions{
-			BlockSize:    8 << 10,
+			BlockSize:    blockBytes,
 			Compression:  func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 			FilterPolicy: bloom.FilterPolicy(10),
 		}

@@ -126,6 +126,11 @@ type Engine struct {
 	// importer changes under mergeMutex, which a merge of tombstones holds.
 	importer   atomic.Pointer[Importer]
 	mergeMutex sync.Mutex
+	// bulkMutex orders the ingestion of runs with the steps of their load, and with DropRange.
+	bulkMutex        sync.Mutex
+	runReceiverCount atomic.Int32
+	// latestBulk is that of the latest snapshot.
+	latestBulk atomic.Pointer[BulkState]
 	// deadlineMutex orders the rewrites of the stored expiry index with the ingestion of checkpoints.
 	deadlineMutex sync.Mutex
 	// stagedFileCount names the files for ingestion.
@@ -212,7 +217,8 @@ func (e *Engine) open(ctx context.Context) error {
 	e.history.snapshots, e.history.durable = []*snapshot{{Position: position}}, position
 	e.history.exportHorizons = map[*Export]int64{}
 	e.firstPartition.Store(new(getPartition(encodeIDBound(position.Horizon))))
-	e.base.Store(&baseSnapshot{sequence: position.Sequence, data: e.db.NewSnapshot()})
+	e.base.Store(&baseSnapshot{sequence: position.Sequence, bulk: position.Bulk, data: e.db.NewSnapshot()})
+	e.latestBulk.Store(position.Bulk)
 	budgetGauge.Set(float64(e.poolBytes))
 	e.isOpen.Store(true)
 	if saved, base := e.savedRows.catalog, e.base.Load(); hasCheckpoint {

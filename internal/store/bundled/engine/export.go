@@ -30,6 +30,8 @@ type Selection struct {
 	Ranges []txn.Range
 	// IncludeOutcome selects outcomes. Nil selects none.
 	IncludeOutcome func(txn.ID) bool
+	// AllowsMissingRows emits whatever the engine has of BulkState.Missing, instead of failing.
+	AllowsMissingRows bool
 }
 
 // OpenExport pins the snapshot after the batch with sequence, or the latest one if sequence is nil.
@@ -66,8 +68,13 @@ func (x *Export) Emit(ctx context.Context, selection Selection, emit func(*pb.Du
 		return emit(dump)
 	}
 	for _, keyRange := range selection.Ranges {
-		if err := x.emitRange(rowKeyspace, keyRange, nil, emitDump); err != nil {
+		if err := x.Position.Bulk.checkRange(keyRange); err != nil && !selection.AllowsMissingRows {
 			return err
+		}
+		for _, part := range x.Position.Bulk.listVisibleRanges(keyRange, false) {
+			if err := x.emitRange(rowKeyspace, part, nil, emitDump); err != nil {
+				return err
+			}
 		}
 	}
 	if selection.IncludeOutcome != nil {

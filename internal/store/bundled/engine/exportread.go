@@ -29,10 +29,13 @@ func (x *Export) Read(ctx context.Context, request *pb.ReadRequest) *pb.ReadResu
 	result := &pb.ReadResult{Version: x.Position.Version}
 	if err == nil {
 		defer stored.close()
-		result.Values, err = readStoredValues(stored, request)
+		result.Values, err = readStoredValues(stored, request, x.Position.Bulk)
 	}
 	if err == nil && request.Scan != nil {
-		result.Rows, result.More, err = scanStoredRows(stored, request)
+		result.Rows, result.More, err = scanStoredRows(stored, request, x.Position.Bulk)
+	}
+	if err == nil {
+		err = x.Position.Bulk.checkRead(request, result)
 	}
 	if err != nil {
 		return store.NewFailedResult(x.engine.reportError(err))
@@ -58,12 +61,14 @@ func (x *Export) pinInMemory() bool {
 	return true
 }
 
-func readStoredValues(stored *storedReader, request *pb.ReadRequest) (values []byte, err error) {
+func readStoredValues(stored *storedReader, request *pb.ReadRequest, bulk *BulkState) (values []byte, err error) {
 	remainingBytes := store.GetByteLimit(request, txn.MaxReadBytes)
 	for _, key := range request.Keys {
 		version, value, err := stored.get(key)
 		if err != nil {
 			return nil, err
+		} else if bulk.isHidden(key) {
+			version, value = rowcache.VersionAbsent, nil
 		}
 		remainingBytes -= len(value)
 		if remainingBytes < 0 {
@@ -74,17 +79,23 @@ func readStoredValues(stored *storedReader, request *pb.ReadRequest) (values []b
 	return values, nil
 }
 
-func scanStoredRows(stored *storedReader, request *pb.ReadRequest) (rows []*pb.Row, hasMore bool, err error) {
+func scanStoredRows(
+	stored *storedReader, request *pb.ReadRequest, bulk *BulkState,
+) (rows []*pb.Row, hasMore bool, err error) {
 	var page rowcache.RowBuffer
 	scan, maxBytes := request.Scan, store.GetByteLimit(request, txn.MaxScanBytes)
-	end := rowcache.NormalizeEnd(scan.End)
-	err = stored.iterate(scan.Start, end, scan.Reverse, func(key, value []byte, version uint64) bool {
+	addRow := func(key, value []byte, version uint64) bool {
 		rowCount := page.GetRowCount()
 		hasMore = rowCount == int(scan.Limit) || (rowCount > 0 && page.GetByteCount()+len(key)+len(value) > maxBytes)
 		if !hasMore {
 			page.Append(key, value, version)
 		}
 		return !hasMore
-	})
+	}
+	for _, part := range bulk.listVisibleRanges(txn.Range{Start: scan.Start, End: scan.End}, scan.Reverse) {
+		if err == nil && !hasMore {
+			err = stored.iterate(part.Start, rowcache.NormalizeEnd(part.End), scan.Reverse, addRow)
+		}
+	}
 	return page.CloneRows(), hasMore, err
 }

@@ -66,6 +66,7 @@ type Position struct {
 	Horizon, RestoreTime int64
 	// Metadata belongs to the caller. It is immutable.
 	Metadata []byte
+	Bulk     *BulkState
 }
 
 func (p Position) encode() []byte {
@@ -73,7 +74,10 @@ func (p Position) encode() []byte {
 	for _, field := range []uint64{p.Sequence, p.Version, uint64(p.Horizon), uint64(p.RestoreTime)} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	return txn.AppendBytes(buffer, p.Metadata)
+	if buffer = txn.AppendBytes(buffer, p.Metadata); p.Bulk != nil {
+		return p.Bulk.appendTo(buffer)
+	}
+	return buffer
 }
 
 // decodePosition returns a Position whose Metadata aliases stored.
@@ -93,7 +97,11 @@ func decodePosition(stored []byte) (Position, error) {
 	if metadata := reader.ReadBytes(); len(metadata) > 0 {
 		position.Metadata = metadata
 	}
-	if reader.Failed() || reader.Len() > 0 {
+	var err error
+	if reader.Len() > 0 {
+		position.Bulk, err = readBulkState(&reader)
+	}
+	if err != nil || reader.Failed() || reader.Len() > 0 {
 		return Position{}, ErrCorrupt.Withf("stored position of %d bytes is malformed", len(stored))
 	}
 	return position, nil

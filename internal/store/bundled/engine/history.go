@@ -153,7 +153,9 @@ func (e *Engine) expireSnapshots(now time.Time, limit int) {
 			return
 		}
 		isReplayed := h.getLatest().batchTime-h.snapshots[1].batchTime > maxLogAge.Microseconds()
-		if oldest.stamp >= h.firstStamp && now.Sub(oldest.supersededAt) <= txn.SnapshotAge && !isReplayed {
+		// A read takes the last snapshot of its version, so the runs of an idle cluster need not wait for the others.
+		isRedundant := h.pendingBases > 0 && oldest.Bulk.hasHiddenRange() && oldest.Version == h.snapshots[1].Version
+		if oldest.stamp >= h.firstStamp && now.Sub(oldest.supersededAt) <= txn.SnapshotAge && !isReplayed && !isRedundant {
 			if !e.isUsageAbove(earlyExpiryPercent) ||
 				(h.pendingBases == 0 && !e.isAbove(h.garbageBytes, minHistoryPercent)) {
 				h.mutex.Unlock()
@@ -182,6 +184,14 @@ func (h *history) getBaseAdvanceDelay() (delay time.Duration, isPending bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return max(txn.SnapshotAge-time.Since(h.snapshots[0].supersededAt), timing.MaintenanceInterval), h.pendingBases > 0
+}
+
+// isIdle reports whether the last txn.SnapshotAge has had no version but the steps of a bulk load.
+func (h *history) isIdle() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	const stepCount = 2
+	return h.getLatest().Version-h.snapshots[0].Version <= stepCount
 }
 
 // getCheckpointAge returns the age of the oldest write that no checkpoint has, or 0.

@@ -32,6 +32,7 @@ var (
 	checkpointBytesCounter   = newCounter("checkpoint_bytes_total", "Bytes written to disk by checkpoints and imports.")
 	compactionBytesCounter   = newCounter("compaction_bytes_total", "Bytes written to disk by compactions.")
 	importTableCounter       = newCounter("import_tables_total", "Tables that imports wrote, bypassing memory.")
+	bulkTableCounter         = newCounter("bulk_tables_total", "Tables received from bulk loads.")
 	checkpointFailureCounter = newCounter("checkpoint_failures_total", "Checkpoints that failed.")
 	forcedCompactionCounter  = newCounter("forced_compactions_total", "Compactions that the engine requested.")
 	tombstoneMergeCounter    = newCounter("tombstone_merges_total", "Runs of deleted keys replaced by a range delete.")

@@ -17,6 +17,7 @@ const (
 	tableFileSuffix                          = ".sst"
 	checkpointCategory vfs.DiskWriteCategory = "checkpoint"
 	importCategory     vfs.DiskWriteCategory = "import"
+	bulkCategory       vfs.DiskWriteCategory = "bulk"
 
 	// The Raft log shares the disk, and its syncs wait behind large writes and deletes. So table
 	// files are written back every bytesPerSync, and written and deleted at a limited rate.
@@ -88,7 +89,7 @@ type pacedWriter struct {
 // approaches its deadline.
 func (w *pacedWriter) getPauseShare() float64 {
 	e := w.fs.engine
-	if w.category == importCategory {
+	if w.category == importCategory || w.category == bulkCategory {
 		// The caller limits the rate of an import.
 		return 0
 	}
@@ -117,6 +118,9 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 	counter, isUrgent := compactionBytesCounter, e.sublevelCount.Load() >= urgentSublevels
 	if w.category == checkpointCategory || w.category == importCategory {
 		counter, isUrgent = checkpointBytesCounter, e.isUsageAbove(urgentPercent)
+	} else if w.category == bulkCategory {
+		// Without commits there is no sync of the log to delay.
+		counter, isUrgent = checkpointBytesCounter, e.history.isIdle()
 	}
 	if !isUrgent && !e.options.isUnpaced {
 		// Both waits end early when the engine closes.

@@ -89,7 +89,15 @@ func (r *PageReader) ReadPage() (*pb.Dump, error) {
 	page.Stamp, r.skippedCount = s.stamp, 0
 	page.Reset()
 	for rowcache.IsBelow(r.start, r.end) {
-		if err := r.scanWindow(); err != nil {
+		end := r.end
+		if unread := (txn.Range{Start: r.start, End: r.end}); isRows && s.Bulk != nil {
+			if err := s.Bulk.checkRange(unread); err != nil {
+				return nil, err
+			}
+			visible := append(s.Bulk.listVisibleRanges(unread, false), txn.Range{Start: end, End: end})[0]
+			r.start, end = visible.Start, visible.End
+		}
+		if err := r.scanWindow(end); err != nil {
 			return nil, e.reportError(err)
 		}
 		// Memory may have deleted all rows of a window.
@@ -115,17 +123,17 @@ func (r *PageReader) ReadPage() (*pb.Dump, error) {
 // GetScannedCount returns the number of rows or outcomes that the last page has read, with those that it omits.
 func (r *PageReader) GetScannedCount() int { return r.skippedCount + r.scanner.Result.GetRowCount() }
 
-// scanWindow adds the cached rows from r.start on to the page, and those of one window of the base. It advances r.start.
-func (r *PageReader) scanWindow() error {
+// scanWindow adds the cached rows of [r.start, end) to the page, and those of one window of the base. It advances r.start.
+func (r *PageReader) scanWindow(end []byte) error {
 	e, page := r.engine, &r.scanner
-	boundary, isMerged := page.ScanCached(r.start, r.end)
-	next := r.end
+	boundary, isMerged := page.ScanCached(r.start, end)
+	next := end
 	for !isMerged {
 		reader, err := e.openBase(page.keyspace)
 		if err != nil {
 			return err
 		}
-		err = r.readWindow(reader, boundary)
+		err = r.readWindow(reader, boundary, end)
 		reader.close()
 		if err != nil {
 			return err
@@ -140,13 +148,13 @@ func (r *PageReader) scanWindow() error {
 }
 
 // readWindow fills the window from start on, with as many selected rows of stored as the page has room for.
-func (r *PageReader) readWindow(stored *storedReader, start []byte) error {
+func (r *PageReader) readWindow(stored *storedReader, start, end []byte) error {
 	w, maxBytes := &r.scanner.window, max(r.scanner.MaxBytes-r.scanner.Result.GetByteCount(), 1)
 	w.Reset()
-	w.Start, w.End = start, r.end
+	w.Start, w.End = start, end
 	stored.ignoresTombstones = true
 	r.skippedCount = 0
-	return stored.iterate(start, r.end, false, func(key, value []byte, version uint64) bool {
+	return stored.iterate(start, end, false, func(key, value []byte, version uint64) bool {
 		switch {
 		case w.GetByteCount() >= maxBytes || r.skippedCount == maxSkippedOutcomes:
 			w.End = bytes.Clone(key)

@@ -9,7 +9,12 @@ import (
 // segment. After the base has advanced, an uncached row may be one that was rewritten and evicted.
 func (e *Engine) canPopulate(base *baseSnapshot, start, end []byte) bool {
 	// An import ends after the base has advanced, so it is checked first.
-	return !e.isImporting(start, end) && e.base.Load() == base && !e.isUsageAbove(earlyExpiryPercent)
+	return !e.mayLackRows(start, end) && e.base.Load() == base && !e.isUsageAbove(earlyExpiryPercent)
+}
+
+// mayLackRows reports whether rows can be added to [start, end] without passing through the cache.
+func (e *Engine) mayLackRows(start, end []byte) bool {
+	return e.isImporting(start, end) || e.latestBulk.Load().isIncomplete(start, end)
 }
 
 // populateWindow caches w, whose uncached keys are as in base, and reports whether it has cached all of it.

@@ -73,6 +73,9 @@ func (e *Engine) readPinned(s *snapshot, request *pb.ReadRequest) *pb.ReadResult
 	r.engine, r.snapshot, r.isMemoryOnly = e, s, request.IsMemoryOnly
 	r.scanner.missTimeout = time.Duration(request.Timeout) * time.Millisecond
 	err := r.read(request, result)
+	if err == nil {
+		err = s.Bulk.checkRead(request, result)
+	}
 	bufferBytes := max(cap(r.values), cap(r.loadedValues))
 	if max(bufferBytes, r.scanner.Result.GetCapacity(), r.scanner.window.GetCapacity()) <= maxPooledBytes {
 		r.engine, r.snapshot, r.scanner.Table = nil, nil, nil
@@ -133,7 +136,7 @@ func (r *reader) read(request *pb.ReadRequest, result *pb.ReadResult) (err error
 		s.configure(r.engine.rows, r.snapshot.stamp, int(scan.Limit), store.GetByteLimit(request, txn.MaxScanBytes))
 		s.Reverse, s.IsCached, s.isMemoryOnly = scan.Reverse, true, request.IsMemoryOnly
 		s.Prefetch(scan.Start)
-		err = r.engine.scan(s, txn.Range{Start: scan.Start, End: scan.End})
+		err = r.engine.scanVisible(s, txn.Range{Start: scan.Start, End: scan.End}, r.snapshot.Bulk)
 		result.Rows, result.More = s.Result.CloneRows(), s.HasMore
 	}
 	return err
@@ -159,6 +162,9 @@ func (r *reader) readOutcomes(ids [][]byte) ([][]byte, error) {
 func (r *reader) readValues(t table, keys [][]byte, summarize bool) ([]byte, error) {
 	r.values, r.misses, r.valueBytes, r.summarize = r.values[:0], r.misses[:0], 0, summarize
 	r.keyReader.ReadKeys(t.Table, r.snapshot.stamp, keys, func(key, value []byte, version uint64) bool {
+		if t.keyspace == rowKeyspace && r.snapshot.Bulk.isHidden(key) {
+			value, version = nil, rowcache.VersionAbsent
+		}
 		if version == rowcache.VersionUncached {
 			r.misses = append(r.misses, miss{key: key, offset: len(r.values)})
 		} else {

@@ -220,6 +220,7 @@ func (r *spanRewrite) run(recordLoss LossRecorder) error {
 	}
 	loss := Loss{Rows: r.getLostRanges(rowKeyspace), Outcomes: r.getLostRanges(outcomeKeyspace)}
 	loss.Rows = append(loss.Rows, r.unindexedRows...)
+	position.Bulk = position.Bulk.removeStaged(loss.Rows...)
 	if position.Metadata, err = recordLoss(position.Metadata, loss); err != nil {
 		return err
 	}

@@ -178,7 +178,7 @@ func (e *Engine) prepareSavedDirectory() (string, error) {
 // saveRows returns the catalog of the checkpoint of s, whose finished tables are in files. A failure only discards
 // the saved tables.
 func (e *Engine) saveRows(files *runWriter, s *snapshot) catalog {
-	if !e.options.hasAllImages && (e.isSpaceLow() || e.fitsInMemory()) {
+	if s.Bulk.hasHiddenRange() || (!e.options.hasAllImages && (e.isSpaceLow() || e.fitsInMemory())) {
 		_ = e.discardSavedRows()
 		return catalog{}
 	}

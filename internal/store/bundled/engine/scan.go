@@ -52,8 +52,27 @@ func (e *Engine) scan(s *scanner, keyRange txn.Range) error {
 	return err
 }
 
+// scanVisible is scan for the rows that bulk does not hide.
+func (e *Engine) scanVisible(s *scanner, keyRange txn.Range, bulk *BulkState) error {
+	if !bulk.hasHiddenRange() {
+		return e.scan(s, keyRange)
+	}
+	s.Reset()
+	for _, part := range bulk.listVisibleRanges(keyRange, s.Reverse) {
+		if err := e.continueScan(s, part.Start, rowcache.NormalizeEnd(part.End)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (e *Engine) scanBounds(s *scanner, start, end []byte) error {
 	s.Reset()
+	return e.continueScan(s, start, end)
+}
+
+// continueScan adds the first rows of [start, end) to s.Result.
+func (e *Engine) continueScan(s *scanner, start, end []byte) error {
 	isMiss := false
 	for !s.HasMore && rowcache.IsBelow(start, end) {
 		boundary, isComplete := s.ScanCached(start, end)

@@ -102,8 +102,8 @@ func (e *Engine) mergeTombstones(hint tombstoneHint) error {
 	if err != nil || tombstoneCount < rowcache.MinTombstoneRun/2 || e.isImporting(start, end) {
 		return err
 	}
-	return e.write(writeOptions{}, func(*Position) error {
-		if !e.cache.ReplaceEmptyRange(start, end, s.stamp) {
+	return e.write(writeOptions{}, func(position *Position) error {
+		if position.Bulk.isIncomplete(start, end) || !e.cache.ReplaceEmptyRange(start, end, s.stamp) {
 			return errNoChange
 		}
 		tombstoneMergeCounter.Inc()

@@ -194,7 +194,7 @@ func (w *warmer) loadRange(start, end []byte, maxRows int, isAccessed bool) (err
 		if err != nil {
 			return err
 		}
-		if e.populateWindow(w.reader.base, &w.window, isAccessed) || e.isImporting(w.window.Start, w.window.End) {
+		if e.populateWindow(w.reader.base, &w.window, isAccessed) || e.mayLackRows(w.window.Start, w.window.End) {
 			start, maxRows = w.window.End, maxRows-w.window.GetRowCount()
 		} else {
 			w.closeReader()

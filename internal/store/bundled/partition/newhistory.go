@@ -189,7 +189,7 @@ func newRecoveryBatch(
 	state.Cursors = skipQueuedEntries(state, layout, view)
 	if position.Sequence > state.Sequence {
 		state.Sequence, state.Version, state.Horizon = position.Sequence, position.Version, position.Horizon
-		state.Cursors[0] = end.EntryCount
+		state.Cursors[0], state.BulkLoad = end.EntryCount, position.BulkLoad
 		// Storage does not record these bounds, nor the expiry clock.
 		state.MaxIdTime, state.MaxExpireTime = max(state.MaxIdTime, now+txn.MaxIDLead.Microseconds()), txn.MaxExpireTime
 		state.CommitClock = &pb.CommitClock{Time: now - cmp.Or(known, state).CommitClock.GetLag()}

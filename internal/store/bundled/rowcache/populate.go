@@ -85,8 +85,9 @@ func (t *Table) PopulateWindow(w *Window, isAccessed bool, canPopulate func() bo
 }
 
 // ForgetAbsence makes the keys in [start, end) uncached that the base lacks, so that rows can be added to a later
-// base directly. It keeps the deletes that came after the base.
-func (t *Table) ForgetAbsence(start, end []byte) {
+// base directly. It keeps the deletes that came after the base, and reports whether there are none.
+func (t *Table) ForgetAbsence(start, end []byte) (isComplete bool) {
+	isComplete = true
 	c := cursor{table: t, stamp: stampLatest}
 	defer c.release()
 	for ; IsBelow(start, end); start = c.segment.upper {
@@ -99,7 +100,7 @@ func (t *Table) ForgetAbsence(start, end []byte) {
 		for hasRow := true; hasRow; hasRow = c.moveForward() {
 			r := c.getRow()
 			if !IsBelow(r.getKey(), end) {
-				return
+				return isComplete
 			}
 			if r.version == VersionAbsent && r.getStamp() <= base {
 				r.version = VersionUncached
@@ -107,6 +108,8 @@ func (t *Table) ForgetAbsence(start, end []byte) {
 			if r.getGap() <= base {
 				r.setGap(gapUncached)
 			}
+			isComplete = isComplete && r.version != VersionAbsent && r.getGap() == gapUncached
 		}
 	}
+	return isComplete
 }

@@ -29,6 +29,7 @@ func (d *Store) joinHistory() (partition.Head, error) {
 	cluster, position := d.config.Cluster, d.engine.GetApplied()
 	stored := &clusterpb.StoredPosition{
 		Sequence: position.Sequence, Version: position.Version, Horizon: position.Horizon, RestoreTime: position.RestoreTime,
+		BulkLoad: position.Bulk.GetLoad(),
 	}
 	if copies, loss := d.loadCopies(); loss == nil {
 		stored.Extents = copies.served

@@ -140,17 +140,7 @@ func isAffected(loss *clusterpb.Loss, request *pb.ReadRequest, result *pb.ReadRe
 	if scan := request.ExpiryScan; scan != nil {
 		return rows.findOverlap(txn.Range{Start: scan.KeyStart, End: scan.KeyEnd}) != nil
 	}
-	scan := request.Scan
-	if scan == nil {
-		return false
-	}
-	covered := txn.Range{Start: scan.Start, End: scan.End}
-	if last := len(result.Rows) - 1; result.More && last >= 0 && scan.Reverse {
-		covered.Start = result.Rows[last].Key
-	} else if result.More && last >= 0 {
-		covered.End = getSuccessor(result.Rows[last].Key)
-	}
-	return rows.findOverlap(covered) != nil
+	return request.Scan != nil && rows.findOverlap(engine.GetScannedRange(request.Scan, result)) != nil
 }
 
 // encodeMetadata returns the storage metadata of the copies in served, which lack loss, and of partial.

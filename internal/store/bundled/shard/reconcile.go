@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/wakeup"
@@ -31,6 +32,7 @@ func (d *Store) reconcileCopies(isRefilling bool) error {
 	if err := d.resumeCopy(); err != nil {
 		return err
 	}
+	var bulk *engine.BulkState
 	for wakeup.SleepUntilTick(d.ctx, membership.TickInterval) {
 		layout := cluster.GetTopology()
 		if d.config.mayBeOutdated(layout) {
@@ -45,13 +47,16 @@ func (d *Store) reconcileCopies(isRefilling bool) error {
 		if !d.hasCaughtUp.Load() || d.config.Directory.IsFull() {
 			continue
 		}
+		var err error
+		if bulk, err = d.adoptMissingRows(layout, bulk); err != nil {
+			return err
+		}
 		if d.loss.Load() != nil {
-			if err := d.importLoss(); err != nil {
+			if err := d.importLoss(bulk); err != nil {
 				return err
 			}
 		}
 		isRefilling = isRefilling && len(plan.missing) > 0
-		var err error
 		if extent := d.selectNextCopy(plan.missing); extent != nil {
 			// As after a restart, reads of older snapshots then go to the other copies.
 			d.engine.SetExpiresAtCheckpoints(isRefilling && d.needsRebuild(extent))

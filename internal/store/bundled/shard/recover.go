@@ -114,7 +114,8 @@ func (d *Store) replayAndCompare(
 	for index, shard := range shards {
 		comparisons[index] = comparison{
 			Store: d, shard: shard, minSequence: d.applied.GetValue(), startVersion: startVersion,
-			isLogComplete: start == 0, isStorageOld: isOld,
+			// The log lacks the rows of a bulk load.
+			isLogComplete: start == 0 && d.engine.GetApplied().Bulk.GetLoad().GetActivationSequence() == 0, isStorageOld: isOld,
 		}
 		defer comparisons[index].closeSnapshot()
 	}

@@ -125,6 +125,8 @@ func (c *comparison) computeDigest() error {
 	selection := engine.Selection{
 		Ranges:         []txn.Range{topology.GetRange(c.shard.Extent)},
 		IncludeOutcome: func(id txn.ID) bool { return topology.ContainsSlot(c.shard.Extent, topology.GetSlot(id[:])) },
+		// They become a loss once the copy is served.
+		AllowsMissingRows: true,
 	}
 	if err := c.snapshot.Emit(c.ctx, selection, func(dump *pb.Dump) error {
 		for _, row := range dump.Rows {

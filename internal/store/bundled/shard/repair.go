@@ -104,8 +104,8 @@ func retryFileErrors(ctx context.Context, timeout time.Duration, operation func(
 }
 
 // importLoss imports the lost ranges that peers can supply now, and ends the loss of those that were deleted. It
-// returns an error only if the engine has failed.
-func (d *Store) importLoss() error {
+// returns an error only if the engine has failed. adopted is the result of adoptMissingRows.
+func (d *Store) importLoss(adopted *engine.BulkState) error {
 	before, served := d.loss.Load(), d.copies.Load().served
 	var remaining engine.Loss
 	var sequence uint64
@@ -156,6 +156,9 @@ func (d *Store) importLoss() error {
 		return err
 	}
 	if err := target.Close(d.ctx); err != nil {
+		return err
+	}
+	if err := d.clearMissingRows(adopted, served, after); err != nil {
 		return err
 	}
 	d.publishCopies(repaired, after)

@@ -35,7 +35,10 @@ func (m *Manager) AddToReport(report *clusterpb.Report, now time.Time) (isWarmin
 	report.MissDelay = data.engine.GetMissDelay().Microseconds()
 	durable := data.engine.GetDurable().Sequence
 	report.AppliedSequence, report.DurableSequence = data.applied.GetValue(), durable
+	// Missing rows leave the engine's state only after they have become a part of the loss.
+	bulk := data.engine.GetApplied().Bulk
 	copies, loss := data.loadCopies()
+	loss = addMissingRows(loss, bulk, copies.served)
 	report.Extents, report.Loss, report.Import = copies.getDurableExtents(durable), loss, data.importProgress.Load()
 	if replays := data.replays.Load(); replays != nil {
 		report.Replays = *replays

@@ -148,6 +148,7 @@ func (d *Store) initialize(mustSkipLog bool) error {
 			Version:     state.Version,
 			Horizon:     state.Horizon,
 			RestoreTime: state.RestoreTime,
+			Bulk:        newBulkState(state),
 		}
 		if err := d.engine.SetPosition(position); err != nil {
 			return err

@@ -30,6 +30,7 @@ const (
 	TypeDemand      // Head, no reply. It follows a StreamRequest with is_joined, from protocol version 5.
 	TypeRun         // RunChunk, and an empty reply to the last one. It needs cluster version 6.
 	TypeStaging     // StagingRequest, StagingReport. It needs cluster version 6.
+	TypeSpread      // SpreadRequest, Topology with only its version. It needs cluster version 6.
 	TypeBlock       // ProposeRequest, no reply. It needs cluster version 6.
 )
 
