@@ -27,6 +27,8 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 			b.cluster.Subscribe(conn)
 		case transport.TypePropose:
 			err = b.replicas.ServePropose(conn, frame)
+		case transport.TypeBlock:
+			b.replicas.ServeBlock(conn, frame)
 		case transport.TypeBarrier:
 			err = b.barrier.ServeBarrier(conn, frame)
 		case transport.TypeProbeTerm:
