@@ -89,7 +89,7 @@ func TestReleasesOpenDataOfVersion3(t *testing.T) {
 
 func TestProcessesOfEarlyReleasesAreRefused(t *testing.T) {
 	t.Parallel()
-	for commit, versions := range map[string]string{version3Commit: "3 to 3", version4Commit: "3 to 4"} {
+	for commit, versions := range map[string]string{version3Commit: "3 to 3", version4Commit: "4 to 4"} {
 		c := startRelease(t, commit, harness.Options{EmbeddedCount: noEmbeddedNode})
 		output, err := c.finalize()
 		require.Error(t, err)

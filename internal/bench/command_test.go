@@ -259,6 +259,35 @@ func TestDelaysAddToEachRoundTrip(t *testing.T) {
 	require.Equal(t, "lasting", report.Events[0].Trials[0].Phases[1].Name)
 }
 
+func TestNodesUseTheRelaysOfTheirHosts(t *testing.T) {
+	t.Parallel()
+	report := runBench(t, "--relays=2", "--warmup=1s")
+	var relayNames []string
+	for _, machine := range report.Machines {
+		if machine.Role == "relay" && machine.Phases["store_stage:read"].Count > 0 {
+			relayNames = append(relayNames, machine.Name)
+		}
+	}
+	require.Equal(t, []string{"relay-1", "relay-2"}, relayNames)
+}
+
+func TestMergeHasEachHostAndObservedStore(t *testing.T) {
+	t.Parallel()
+	_, paths := runParts(t, "--relays=2")
+	output, err := runCommand(t, "bench", "merge", "--json", "--observations="+paths[2], paths[0], paths[1])
+	require.NoError(t, err)
+	machines := decodeReport(t, output).Machines
+	require.Len(t, machines, 3)
+	for _, host := range machines[:2] {
+		require.Positive(t, host.Phases["transaction"].P50)
+		require.Positive(t, host.Phases["store_stage:read"].Count, "the relay of %s has no reads", host.Name)
+	}
+	require.Equal(t, "log", machines[2].Role)
+	require.Positive(t, machines[2].Phases["log_sync:0"].Count)
+	_, err = runCommand(t, "bench", "merge", "--observations="+paths[0], paths[0], paths[1])
+	require.ErrorContains(t, err, "from 'seqkv bench observe'")
+}
+
 func TestCheckStaysExactWithColdStoreAndScarceCPU(t *testing.T) {
 	t.Parallel()
 	if runtime.GOOS != "linux" {
@@ -302,9 +331,10 @@ func TestPartsStayExactThroughTimedEvents(t *testing.T) {
 	require.Equal(t, 3, bytes.Count(timelines, []byte("restarting node-")))
 }
 
-// runParts runs two parts with flags. directory has the --dir of each under its number, and paths are their outputs.
+// runParts runs two parts with flags. directory has the --dir of each under its number, and paths are their outputs,
+// followed by the observation of one store.
 func runParts(t *testing.T, flags ...string) (directory string, paths []string) {
-	_, storesFlag := startStores(t)
+	cluster, storesFlag := startStores(t)
 	directory = t.TempDir()
 	paths = []string{filepath.Join(directory, "1.json"), filepath.Join(directory, "2.json")}
 	for _, part := range []string{"1/2", "2/2"} {
@@ -324,8 +354,14 @@ func runParts(t *testing.T, flags ...string) (directory string, paths []string) 
 			return err
 		})
 	}
+	observationPath := filepath.Join(directory, "store.json")
+	group.Go(func() error {
+		_, err := runCommand(t, "bench", "observe", cluster.Stores[0].AdminAddress, observationPath, startFlag,
+			"--warmup=5s", "--duration=1s")
+		return err
+	})
 	require.NoError(t, group.Wait())
-	return directory, paths
+	return directory, append(paths, observationPath)
 }
 
 func TestPartsWithoutStartTimeBeginAfterLoad(t *testing.T) {

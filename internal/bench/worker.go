@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -59,10 +58,7 @@ func (c *Connection) open(ctx context.Context, name string, onSequencing func(bo
 	}
 	config := seqkv.Config{
 		Name: name, StoreAddresses: c.StoreAddresses, ExcludeFromLease: c.ExcludeFromLease,
-		TLSDirectory: c.TLSDirectory, Insecure: c.Insecure, OnSequencing: onSequencing,
-	}
-	if c.RelayAddress != "" {
-		_ = os.Setenv("SEQKV_RELAY", c.RelayAddress)
+		TLSDirectory: c.TLSDirectory, Insecure: c.Insecure, OnSequencing: onSequencing, RelayAddress: c.RelayAddress,
 	}
 	db, err := seqkv.Open(ctx, config)
 	if err != nil {
