@@ -1,4 +1,4 @@
-# Three stores, two nodes and an archiver, for Kubernetes 1.30 or later. docs/kubernetes.md has the steps.
+# Three stores, two nodes, an archiver and a relay on each game host, for Kubernetes 1.30 or later. docs/kubernetes.md has the steps.
 apiVersion: v1
 kind: Service
 metadata:
@@ -287,3 +287,63 @@ spec:
         resources:
           # Has to hold nine bases and eight days of the log. Use a storage class that outlives the stores' disks.
           requests: {storage: 1Ti}
+---
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  name: seqkv-relay
+spec:
+  # The nodes of a relay that restarts use the stores meanwhile.
+  updateStrategy:
+    rollingUpdate: {maxUnavailable: 25%}
+  selector:
+    matchLabels: {app: seqkv-relay}
+  template:
+    metadata:
+      labels: {app: seqkv-relay}
+    spec:
+      nodeSelector: {seqkv-relay: "true"}
+      automountServiceAccountToken: false
+      # The variables of a Service named seqkv-* could be taken for flags.
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 65532
+        seccompProfile: {type: RuntimeDefault}
+      containers:
+        - name: relay
+          image: seqkv:v1.0.0
+          args: [relay]
+          env:
+            - {name: SEQKV_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: SEQKV_LISTEN, value: ":7450"}
+            - {name: SEQKV_ADMIN_LISTEN, value: ":7452"}
+            - name: SEQKV_STORES
+              value: seqkv-store-0.seqkv-store:7500,seqkv-store-1.seqkv-store:7500,seqkv-store-2.seqkv-store:7500
+            - {name: SEQKV_TLS_DIR, value: /etc/seqkv/tls}
+            - {name: SEQKV_TOKENS, value: /etc/seqkv/tokens/tokens}
+            - {name: SEQKV_LOG_FORMAT, value: json}
+          ports:
+            - {name: relay, containerPort: 7450, hostPort: 7450}
+            - {name: admin, containerPort: 7452}
+          livenessProbe:
+            httpGet: {path: /healthz, port: admin, scheme: HTTPS}
+            timeoutSeconds: 5
+            failureThreshold: 6
+          # Passes while the relay reaches the leader of the log and a copy of every shard.
+          readinessProbe:
+            httpGet: {path: /readyz, port: admin, scheme: HTTPS}
+            periodSeconds: 2
+            timeoutSeconds: 2
+          resources:
+            requests: {cpu: "1", memory: 512Mi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: tls, mountPath: /etc/seqkv/tls, readOnly: true}
+            - {name: tokens, mountPath: /etc/seqkv/tokens, readOnly: true}
+      volumes:
+        - {name: tls, secret: {secretName: seqkv-node-tls}}
+        - {name: tokens, secret: {secretName: seqkv-tokens}}

@@ -17,6 +17,12 @@ scrape_configs:
     authorization: {credentials_file: monitor.token}
     static_configs:
       - targets: [node-1.game.example:7402]
+  - job_name: seqkv-relay
+    scheme: https
+    tls_config: {ca_file: tls/ca.crt}
+    authorization: {credentials_file: monitor.token}
+    static_configs:
+      - targets: [host-1.game.example:7452]
   - job_name: seqkv-archive
     scheme: https
     tls_config: {ca_file: tls/ca.crt}

@@ -55,6 +55,7 @@ func loadPods(t *testing.T) (pods []*localPod) {
 	require.NoError(t, err)
 	for decoder := yaml.NewDecoder(strings.NewReader(string(content))); ; {
 		var object struct {
+			Kind     string
 			Metadata struct{ Name string }
 			Spec     struct {
 				Replicas int
@@ -68,6 +69,9 @@ func loadPods(t *testing.T) (pods []*localPod) {
 			return pods
 		}
 		require.NoError(t, err)
+		if object.Kind == "DaemonSet" {
+			object.Spec.Replicas = 1
+		}
 		for index := range object.Spec.Replicas {
 			pod := &localPod{
 				manifestContainer: object.Spec.Template.Spec.Containers[0],
@@ -126,7 +130,7 @@ func (p *localPod) waitForProbe(t *testing.T, probe manifestProbe, expectedStatu
 func TestKubernetesProbes(t *testing.T) {
 	t.Parallel()
 	directory, pods := createDirectory(t), loadPods(t)
-	stores, nodes, archiver := pods[:3], pods[3:5], pods[5]
+	stores, nodes, archiver, relay := pods[:3], pods[3:5], pods[5], pods[6]
 	runCommand := func(environment []string, arguments ...string) string {
 		output, err := devcluster.NewCommand(append([]string{getBinary(t)}, arguments...), environment).Output()
 		require.NoError(t, err, arguments)
@@ -149,7 +153,7 @@ func TestKubernetesProbes(t *testing.T) {
 	runCommand(nil, "certs", "--tls-dir", tlsDirectory)
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "tokens"), 0o700))
 	token := runCommand(nil, "token", "read-write", "--tokens", filepath.Join(directory, "tokens", "tokens"))
-	for _, pod := range slices.Concat(stores, nodes) {
+	for _, pod := range slices.Concat(stores, nodes, []*localPod{relay}) {
 		startPod(pod)
 	}
 	var addresses []string
@@ -170,6 +174,8 @@ func TestKubernetesProbes(t *testing.T) {
 		store.waitForProbe(t, store.Readiness, http.StatusServiceUnavailable)
 		store.waitForProbe(t, store.Liveness, http.StatusOK)
 	}
+	relay.waitForProbe(t, relay.Liveness, http.StatusOK)
+	relay.waitForProbe(t, relay.Readiness, http.StatusOK)
 	for _, node := range nodes {
 		node.waitForProbe(t, node.Liveness, http.StatusOK)
 		node.waitForProbe(t, node.Readiness, http.StatusOK)

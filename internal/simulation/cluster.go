@@ -30,6 +30,8 @@ type Cluster struct {
 
 	stores, nodes     []*Machine
 	createdStoreCount int
+	// relays is nil unless the layout has them.
+	relays []*Machine
 	// clients[i] calls nodes[i].
 	clients  []*workload.Client
 	recorder *workload.Recorder
@@ -63,6 +65,9 @@ func newCluster(shape layout, events *trace.Trace, links *network.Network) *Clus
 	for range shape.storeCount {
 		c.stores = append(c.stores, c.newStore())
 	}
+	if shape.hasRelays {
+		c.relays = []*Machine{c.newRelay(1), c.newRelay(2)}
+	}
 	maxPriority := pickOne[uint32](1, 1, 2)
 	hasPreferredNode := shape.mayPreferNode && rand.N(2) == 0
 	for index := range nodeCount {
@@ -83,7 +88,7 @@ func (c *Cluster) failf(format string, arguments ...any) {
 	select {}
 }
 
-func (c *Cluster) listMachines() []*Machine { return slices.Concat(c.stores, c.nodes) }
+func (c *Cluster) listMachines() []*Machine { return slices.Concat(c.stores, c.nodes, c.relays) }
 
 func (c *Cluster) listStoreAddresses() (addresses []string) {
 	for _, store := range c.stores {

@@ -25,6 +25,8 @@ type layout struct {
 	extraFaults []Fault
 	// mayPreferNode gives the first node a higher priority than all others, in half of the runs.
 	mayPreferNode bool
+	// hasRelays gives most nodes the relay of a host, and adds relayFaults.
+	hasRelays bool
 	// hasDeadlines gives TTLs to the workload. The log must then retain the change feed.
 	hasDeadlines bool
 	// hasArchive adds archivers and long snapshots, and ends the run with a restore.
@@ -56,6 +58,16 @@ var layouts = map[string]layout{
 	"node-sequencer": {
 		storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: nodeSequencerFlags, mayPreferNode: true,
 		extraFaults: []Fault{deposeWithLateSuccessor, deposeWithLateSuccessor},
+	},
+	"relays": {storeCount: 3, replicaCount: 3, partitionCount: 1, hasRelays: true, mayPreferNode: true, hasDeadlines: true},
+	"relays-sharded": {
+		storeCount: 7, replicaCount: 3, partitionCount: 1, hasRelays: true, hasArchive: true,
+		initFlags:   []string{"--dedicated-log", "--split-keys", splitKeys},
+		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition},
+	},
+	"relays-upgraded": {
+		storeCount: 3, replicaCount: 3, partitionCount: 1, hasRelays: true, clusterVersion: wire.MaxVersion - 1,
+		extraFaults: slices.Repeat([]Fault{finalizeUpgrade}, 8),
 	},
 	"short-log": {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: shortLogFlags},
 	"five":      {storeCount: 5, replicaCount: 5, partitionCount: 1, storeFlags: fastDemotionFlags},
@@ -145,6 +157,9 @@ func (c *Config) selectLayout() (layout, []Fault, error) {
 		return shape, nil, fmt.Errorf("layout is %q, expected one of %q", name, names)
 	}
 	catalog := slices.Concat(commonFaults, shape.extraFaults)
+	if shape.hasRelays {
+		catalog = slices.Concat(catalog, relayFaults, relayFaults)
+	}
 	if len(c.Faults) == 0 {
 		return shape, catalog, nil
 	}

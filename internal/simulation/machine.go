@@ -21,7 +21,7 @@ import (
 
 const openRetryDelay = 100 * time.Millisecond
 
-// Machine runs one store or one node.
+// Machine runs one store, node or relay.
 type Machine struct {
 	name, host string
 	// zone is empty unless this is a store in a layout with zones.
@@ -106,6 +106,7 @@ func (c *Cluster) newNode(number int, priority uint32) *Machine {
 		for {
 			db, err := seqkv.Open(ctx, seqkv.Config{
 				Name: m.name, StoreAddresses: c.listStoreAddresses(), Priority: priority,
+				RelayAddress: c.getRelayAddress(number),
 			})
 			if err == nil {
 				m.db = db

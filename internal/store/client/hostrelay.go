@@ -20,15 +20,20 @@ var (
 	relayFailureLog = rate.Sometimes{Interval: timing.Cooldown}
 )
 
-// prefersRelay is false while the node is the holder or the standby, whose clock must come from a store process.
+// prefersRelay is false while the node is the holder or the standby, which can continue the expiry clock only with
+// the time of a store process.
 func (c *Client) prefersRelay() bool { return c.config.RelayAddress != "" && c.logCount.Load() == 0 }
 
 // listRelays returns the addresses for the primary link, starting with the preferred one.
 func (c *Client) listRelays() []string {
-	if c.config.RelayAddress != "" {
+	switch {
+	case c.config.RelayAddress == "":
+		return c.listAddresses()
+	case c.prefersRelay():
 		return append([]string{c.config.RelayAddress}, c.listAddresses()...)
+	default:
+		return append(c.listAddresses(), c.config.RelayAddress)
 	}
-	return c.listAddresses()
 }
 
 // getPrimaryStore returns the address of the primary link if that leads to a store process, or else the preferred one.

@@ -1,0 +1,73 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/seqkv/seqkv/internal/cli"
+	"github.com/seqkv/seqkv/internal/simulation/network"
+	"github.com/seqkv/seqkv/internal/wire"
+	"github.com/seqkv/seqkv/test/faultplan"
+)
+
+// relayNumbers has the relay of each node in a layout with relays. The last node has none.
+var relayNumbers = []int{1, 1, 2}
+
+// relayFaults are common faults with a relay as their target.
+var relayFaults = newRelayFaults("crash", "crash-restart", "graceful-restart", "pause", "clock-jump", "power-loss",
+	"partition", "partition-inbound", "partition-outbound", "partition-from-stores", "partition-from-nodes",
+	"partition-pair", "stall-connections", "delay", "connection-reset")
+
+func newRelayFaults(names ...string) (faults []Fault) {
+	for _, name := range names {
+		fault := commonFaults[slices.IndexFunc(commonFaults, func(fault Fault) bool { return fault.Name == name })]
+		faults = append(faults, Fault{
+			Name: "relay-" + name, Target: faultplan.WholeCluster, MayBlock: fault.MayBlock,
+			Inject: func(c *Cluster, _ *Machine) func() {
+				target := pickOne(c.relays...)
+				c.start(target)
+				c.trace.Logf("target is %s", target.name)
+				c.afterRecovery = append(c.afterRecovery, c.checkRelays)
+				return fault.Inject(c, target)
+			},
+		})
+	}
+	return faults
+}
+
+// newRelay returns a machine that runs 'seqkv relay'. It is apart from its nodes, so that it can fail without them.
+func (c *Cluster) newRelay(number int) *Machine {
+	m := &Machine{name: fmt.Sprint("relay-", number), host: fmt.Sprint("127.0.4.", number)}
+	m.main = func(ctx context.Context) error {
+		return c.runCommand(ctx, cli.Environment{}, "relay", "--name", m.name, "--listen", m.getAddress(),
+			"--admin-listen", m.getAdminAddress(), "--stores", strings.Join(c.listStoreAddresses(), ","))
+	}
+	return m
+}
+
+// getRelayAddress returns seqkv.Config.RelayAddress for the node with number.
+func (c *Cluster) getRelayAddress(number int) string {
+	if len(c.relays) == 0 || number > len(relayNumbers) {
+		return ""
+	}
+	return c.relays[relayNumbers[number-1]-1].getAddress()
+}
+
+// checkRelays requires the relays to be ready, and their nodes to commit without a link to any store.
+func (c *Cluster) checkRelays() {
+	if c.getStatus().ClusterVersion < wire.ClusterVersion6 {
+		return
+	}
+	for _, relay := range c.relays {
+		c.waitUntil("all relays are ready", func(ctx context.Context) error { return checkReady(ctx, relay) })
+	}
+	c.trace.Logf("the nodes of relays must commit without links to stores")
+	defer c.holdLinks(func(link network.Link) bool {
+		return slices.ContainsFunc(c.nodes[:len(relayNumbers)], func(node *Machine) bool {
+			return isLinkToStore(link, node.name)
+		})
+	})()
+	c.waitForCommits()
+}
