@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -174,12 +175,13 @@ func (c *Client) maintainPrimary() {
 				current = c.primary.Load()
 			}
 		}
-		start, candidate := time.Now(), current
 		if current.isHostRelay && !c.prefersRelay() {
-			current.isLeaving.Store(true)
-			candidate = nil
+			addresses := c.listAddresses()
+			_ = c.moveTo(addresses[rand.N(len(addresses))], current)
+			current = c.primary.Load()
 		}
-		primary, view, err := c.findPrimary(c.ctx, candidate)
+		start := time.Now()
+		primary, view, err := c.findPrimary(c.ctx, current)
 		if err != nil {
 			return
 		}
@@ -188,7 +190,7 @@ func (c *Client) maintainPrimary() {
 		// would start again on each next link.
 		isBusy := (current.HasLargeInputSince(start) || current.IsReceivingLargeFrame()) &&
 			current.Context().Err() == nil && !current.isLeaving.Load()
-		if primary != current && candidate != nil &&
+		if primary != current &&
 			(isBusy || (current.GetIdleTime() < time.Since(start) && c.isResponsive(current))) {
 			primary.Close()
 			primary = current
@@ -335,9 +337,6 @@ func (s *search) runProber(existing *link) {
 	}
 	for delay := time.Millisecond; s.ctx.Err() == nil; delay = timing.DoubleRetryDelay(delay) {
 		address := s.addresses[(s.next.Add(1)-1)%uint64(len(s.addresses))]
-		if address == s.client.config.RelayAddress && !s.client.prefersRelay() && len(s.addresses) > 1 {
-			continue
-		}
 		ctx, cancel := context.WithTimeout(s.ctx, timing.StallTimeout+4*delay)
 		l, err := s.client.dial(ctx, address)
 		cancel()
