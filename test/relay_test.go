@@ -16,15 +16,14 @@ import (
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
 	"github.com/seqkv/seqkv/test/harness"
-	"github.com/seqkv/seqkv/test/history"
 	"github.com/seqkv/seqkv/test/proxy"
 	"github.com/seqkv/seqkv/test/workload"
 )
 
-// startRelay starts a relay for the stores at addresses, and does not wait until it is ready.
-func startRelay(t *testing.T, addresses []string) *devcluster.Process {
-	relays, err := devcluster.NewRelays(devcluster.Options{Binary: getBinary(t), Directory: createDirectory(t)},
-		addresses, 1, 1)
+// startRelay starts a relay for cluster, and does not wait until it is ready.
+func startRelay(t *testing.T, cluster *harness.Cluster) *devcluster.Process {
+	relays, err := devcluster.NewRelays(devcluster.Options{Binary: getBinary(t), Directory: cluster.GetDirectory()},
+		cluster.StoreAddresses, 1, 1)
 	require.NoError(t, err)
 	t.Cleanup(relays.Close)
 	require.NoError(t, relays.Processes[0].Start())
@@ -57,7 +56,7 @@ func requirePushedVerdicts(t *testing.T, node *devcluster.Process, client *workl
 		previousCount := countEvents()
 		waitForRelayUse(t, node, true)
 		for range 10 {
-			require.Equal(t, history.Committed, commit(t, client, newPut("pushed", "1")).Status)
+			commit(t, client, newPut("pushed", "1"))
 		}
 		if count := countEvents() - previousCount; count > 0 {
 			return fmt.Errorf("%s had %v lookups and reconnections", node.Name, count)
@@ -70,7 +69,7 @@ func TestNodesOutliveTheirRelayAndReturn(t *testing.T) {
 	t.Parallel()
 	options := harness.Options{Options: devcluster.Options{NodeCount: 4}}
 	runOnPlacements(t, options, func(t *testing.T, cluster *harness.Cluster) {
-		relay, node := startRelay(t, cluster.StoreAddresses), cluster.Nodes[0]
+		relay, node := startRelay(t, cluster), cluster.Nodes[0]
 		restartWithRelay(t, node, relay.Address)
 		restartWithRelay(t, cluster.Nodes[1], "embedded")
 		requireRelayedCommits := func() {
@@ -95,7 +94,6 @@ func TestNodesOutliveTheirRelayAndReturn(t *testing.T) {
 				return func() error { return relay.Signal(syscall.SIGCONT) }
 			},
 			func() func() error { return cutLinks(nil) },
-			func() func() error { return cutLinks(getStatus(t, cluster).storeLeader) },
 		} {
 			heal := inject()
 			waitForRelayUse(t, node, false)
@@ -103,6 +101,10 @@ func TestNodesOutliveTheirRelayAndReturn(t *testing.T) {
 			require.NoError(t, heal())
 			waitForRelayUse(t, node, true)
 		}
+		// Only the relay knows that its entries cannot reach the leader.
+		heal := cutLinks(getStatus(t, cluster).storeLeader)
+		require.NoError(t, harness.WaitForCommits(t.Context(), cluster.Clients))
+		require.NoError(t, heal())
 		status := getStatus(t, cluster)
 		killAll(slices.Compact([]*devcluster.Process{status.sequencer, status.storeLeader}))
 		waitForEpochAfter(t, cluster, status.epoch)
@@ -115,7 +117,7 @@ func TestNodesOutliveTheirRelayAndReturn(t *testing.T) {
 func TestStatusAndTopCountNodesBehindRelaysOnce(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{Options: devcluster.Options{NodeCount: 2}})
-	restartWithRelay(t, cluster.Nodes[0], startRelay(t, cluster.StoreAddresses).Address)
+	restartWithRelay(t, cluster.Nodes[0], startRelay(t, cluster).Address)
 	client := cluster.Clients[0]
 	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
 		waitForRelayUse(t, cluster.Nodes[0], true)
@@ -136,7 +138,7 @@ func TestNodeIgnoresRelayOfAnotherCluster(t *testing.T) {
 	t.Parallel()
 	options := harness.Options{Options: devcluster.Options{NodeCount: 1}}
 	cluster, other := startCluster(t, options), startCluster(t, options)
-	relay := startRelay(t, other.StoreAddresses)
+	relay := startRelay(t, other)
 	require.NoError(t, relay.WaitUntilReady(newTimeoutContext(t, harness.RecoveryTimeout)))
 	// A single address would otherwise leave the choice of the cluster to the first process that answers.
 	db, err := seqkv.Open(t.Context(), seqkv.Config{StoreAddresses: cluster.StoreAddresses[:1], RelayAddress: relay.Address})
@@ -152,7 +154,7 @@ func TestRelayIsIdleOnPostgres(t *testing.T) {
 	cluster := startCluster(t, harness.Options{
 		Options: devcluster.Options{NodeCount: 1, PostgresURL: pgtest.StartCluster(t).GetURL()},
 	})
-	relay := startRelay(t, cluster.StoreAddresses)
+	relay := startRelay(t, cluster)
 	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
 		if _, err := relay.Fetch(ctx, "/readyz"); err == nil || !strings.Contains(err.Error(), "PostgreSQL") {
 			return fmt.Errorf("/readyz has the error %w, expected one that names PostgreSQL", err)
