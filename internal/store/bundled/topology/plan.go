@@ -254,6 +254,7 @@ func PlanProgress(
 			shard.Placement.Leaving = nil
 		}
 	}
+	cancelBalancing(topology)
 	placements := GetPlacements(topology)
 	topology.Processes = slices.DeleteFunc(topology.Processes, func(process *clusterpb.Process) bool {
 		return process.IsRemoving &&

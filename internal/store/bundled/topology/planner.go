@@ -59,6 +59,8 @@ type Planner struct {
 	unevenLoadRounds int
 	// degradedRounds is the number of rounds for which some shard has lacked a copy.
 	degradedRounds int
+	// idleRounds is the number of rounds for which a process has been balancing without a split or a move.
+	idleRounds int
 }
 
 type plannedSplit struct {
@@ -118,6 +120,7 @@ func (p *Planner) PlanRound(
 	r.spreadRebuilds()
 	splits := r.selectSplits()
 	hasMoved := r.planMoves()
+	r.finishBalancing(hasMoved || len(splits) > 0, isAvailable)
 	if p.degradedRounds == 0 {
 		r.planMerges(!hasMoved && len(splits) == 0)
 	}
