@@ -42,7 +42,7 @@ var tableImportPatches = []Patch{
 }
 
 // reducedConstants make a run of a few seconds and megabytes write checkpoints, recycle log files and
-// truncate the log, give tables prefix filters, and send its larger requests in fragments.
+// truncate the log, give tables prefix filters, and send its larger requests in fragments and to the followers.
 // Each Original is the name of a constant, and each Replacement its value.
 var reducedConstants = []Patch{
 	{"internal/store", "defaultCheckpointInterval", "2 * time.Second"},
@@ -51,6 +51,7 @@ var reducedConstants = []Patch{
 	{"internal/store", "defaultTruncationPointBytes", "16 << 10"},
 	{"internal/store/bundled", "maxSegmentBytes", "128 << 10"},
 	{"internal/store/bundled", "zeroFillStepBytes", "64 << 10"},
+	{"internal/store/bundled/partition", "minMulticastBytes", "100"},
 	{enginePath, "minBytesPerFilterByte", "1"},
 	{"internal/lane", "MaxSmallBytes", "256"},
 	{"internal/lane", "MaxMediumBytes", "8 << 10"},

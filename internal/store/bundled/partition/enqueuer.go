@@ -45,7 +45,6 @@ func (b *block) isFull() bool {
 type Enqueuer struct {
 	// Large entries have their own proposer, because the others may pass them.
 	proposer, largeProposer proposer
-	endpoint                *wire.Endpoint
 	maxPendingBytes         int
 	admission               atomic.Pointer[Admission]
 	enqueuedBytes           atomic.Uint64
@@ -75,11 +74,11 @@ func NewEnqueuer(
 	e := &Enqueuer{
 		proposer: proposer{
 			link: membership.LinkEnqueue, selectLeader: selectLeader, getReplica: replicas.GetReplica,
+			multicaster: &multicaster{endpoint: endpoint, getView: getView, replicas: replicas},
 		},
 		largeProposer: proposer{
 			link: membership.LinkEnqueue, selectLeader: selectLeader, getReplica: replicas.GetReplica,
 		},
-		endpoint:        endpoint,
 		maxPendingBytes: maxPendingBytes,
 	}
 	e.admission.Store(&Admission{})
