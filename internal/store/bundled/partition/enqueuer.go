@@ -19,11 +19,14 @@ import (
 const (
 	// maxBlockBytes is the size after which no further entry is added to a block.
 	maxBlockBytes = 256 << 10
-	// A block is sent at once while fewer than maxPartialBlocks are in flight, and otherwise
-	// collects entries. Full blocks are sent up to maxFullBlocks, which bounds the bytes that
-	// precede a batch or a lease renewal in the log.
-	maxPartialBlocks = 3
-	maxFullBlocks    = 8
+	// maxInFlightBytes bounds the bytes that precede a batch or a lease renewal in the log.
+	maxInFlightBytes = 8 * maxBlockBytes
+	// A block that is not full collects entries until flow.Pacing allows it. That aims at pacedBlockCount blocks in
+	// flight, within the two limits of the interval. maxPartialBlocks applies while the log does not answer.
+	pacedBlockCount  = 16
+	minBlockInterval = 500 * time.Microsecond
+	maxBlockInterval = 8 * time.Millisecond
+	maxPartialBlocks = 2 * pacedBlockCount
 	// queryAllowanceBytes is the pending size that queries may use beyond the limit.
 	queryAllowanceBytes = 1 << 20
 )
@@ -41,7 +44,7 @@ func (b *block) isFull() bool {
 	return len(b.data) >= maxBlockBytes || len(b.callbacks) >= store.MaxChunkEntries
 }
 
-// Enqueuer coalesces the entries of this process into records. It has no goroutine and no timer.
+// Enqueuer coalesces the entries of this process into records. It has no goroutine.
 type Enqueuer struct {
 	// Large entries have their own proposer, because the others may pass them.
 	proposer, largeProposer proposer
@@ -51,8 +54,11 @@ type Enqueuer struct {
 
 	mutex sync.Mutex
 	// waiting are the blocks that are not sent yet. All but the last are full.
-	waiting       []*block
-	inFlightCount int
+	waiting                      []*block
+	inFlightCount, inFlightBytes int
+	pacing                       flow.Pacing
+	lastSend                     time.Time
+	isTimerRunning               bool
 	// maxPendingBytes applies to each of these.
 	pendingBytes, largePendingBytes int
 	// The size of the last block sent predicts that of the next.
@@ -162,7 +168,7 @@ func (e *Enqueuer) Enqueue(entry txn.Entry, done func(error)) {
 func (e *Enqueuer) appendEntry(entry txn.Entry, done func(error)) *block {
 	if len(e.waiting) == 0 || e.waiting[len(e.waiting)-1].isFull() {
 		byteCount, entryCount := len(entry)+8, 1
-		if e.inFlightCount >= maxPartialBlocks {
+		if e.inFlightCount > 0 {
 			byteCount, entryCount = max(byteCount, min(e.lastBytes, maxBlockBytes)), max(entryCount, e.lastCount)
 		}
 		e.waiting = append(e.waiting, &block{
@@ -182,16 +188,40 @@ func (e *Enqueuer) appendEntry(entry txn.Entry, done func(error)) *block {
 	return open
 }
 
-// sendAndUnlock sends the blocks that the window allows and releases e.mutex.
+// isDue reports whether next may be sent. If only time is missing, it starts the timer. It requires e.mutex.
+func (e *Enqueuer) isDue(next *block, now time.Time) bool {
+	switch {
+	case e.inFlightCount == 0:
+		return true
+	case e.inFlightBytes+len(next.data) > maxInFlightBytes:
+		return false
+	case next.isFull():
+		return true
+	case e.inFlightCount >= maxPartialBlocks:
+		return false
+	}
+	interval := min(max(e.pacing.GetInterval(pacedBlockCount), minBlockInterval), maxBlockInterval)
+	delay := interval - now.Sub(e.lastSend)
+	if delay > 0 && !e.isTimerRunning {
+		e.isTimerRunning = true
+		time.AfterFunc(delay, func() {
+			e.mutex.Lock()
+			e.isTimerRunning = false
+			e.sendAndUnlock()
+		})
+	}
+	return delay <= 0
+}
+
+// sendAndUnlock sends the blocks that are due and releases e.mutex.
 func (e *Enqueuer) sendAndUnlock() {
 	e.releaseBulkEntries()
-	sendable := make([]*block, 0, maxFullBlocks)
-	for len(e.waiting) > 0 &&
-		(e.inFlightCount < maxPartialBlocks || (e.inFlightCount < maxFullBlocks && e.waiting[0].isFull())) {
+	var sendable []*block
+	now := time.Now()
+	for len(e.waiting) > 0 && e.isDue(e.waiting[0], now) {
 		next := e.waiting[0]
 		e.waiting[0], e.waiting = nil, e.waiting[1:]
-		e.inFlightCount++
-		now := time.Now()
+		e.inFlightCount, e.inFlightBytes, e.lastSend = e.inFlightCount+1, e.inFlightBytes+len(next.data), now
 		e.meter.ObserveDeparture(now, timing.RequestTimeout-next.deadline.Sub(now), len(e.waiting) > 0)
 		e.lastBytes, e.lastCount = len(next.data), len(next.callbacks)
 		sendable = append(sendable, next)
@@ -200,7 +230,8 @@ func (e *Enqueuer) sendAndUnlock() {
 	for _, next := range sendable {
 		e.sendBlock(&e.proposer, next, func() {
 			e.mutex.Lock()
-			e.inFlightCount--
+			e.inFlightCount, e.inFlightBytes = e.inFlightCount-1, e.inFlightBytes-len(next.data)
+			e.pacing.ObserveRoundTrip(time.Since(now))
 			for _, fragment := range next.fragments {
 				e.bulk.window.Acknowledge(fragment)
 			}
