@@ -77,6 +77,8 @@ func (e *OutcomeError) Error() string {
 	switch failures := e.Outcome.Failures; {
 	case e.Outcome.Conflict != nil:
 		return fmt.Sprintf("%v: %v", e.Unwrap(), e.Outcome.Conflict)
+	case len(failures) == 1 && e.Outcome.Script != nil:
+		return fmt.Sprintf("%v: %.512q", failures[0], e.Outcome.Script.Result)
 	case len(failures) == 1:
 		return fmt.Sprintf("%v: %v", e.Unwrap(), failures[0])
 	case len(failures) > 1:

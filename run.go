@@ -88,7 +88,7 @@ func mergeOptions(options []TransactionOption) (TransactionOption, error) {
 //   - another [*Error], such as [ErrOverloaded], and nothing was written.
 //
 // An Outcome has a zero ID if the reads decided it and no commit was sent. That is the case for a
-// duplicate found by a read, and for a transaction without mutations, conditions or idempotency
+// duplicate found by a read, and for a transaction without mutations, conditions, script or idempotency
 // key, which gets StatusCommitted with its read version.
 func (db *DB) RunTransaction(
 	ctx context.Context,
@@ -201,7 +201,7 @@ func (tx *Txn) runAttempt(ctx context.Context, function func(*Txn) error) (*Outc
 
 func (tx *Txn) commit(ctx context.Context) (*Outcome, error) {
 	request := tx.request
-	if len(request.Mutations)+len(request.Conditions)+len(request.IdempotencyKey) == 0 {
+	if len(request.Mutations)+len(request.Conditions)+len(request.IdempotencyKey) == 0 && request.Script == nil {
 		if err := tx.checkExpiredItems(ctx); err != nil {
 			return nil, err
 		}

@@ -250,7 +250,7 @@ func (tx *Txn) Request() *Transaction {
 	defer tx.endCall()
 	tx.request.ID = tx.ID()
 	request := *tx.request
-	request.IdempotencyKey = bytes.Clone(request.IdempotencyKey)
+	request.IdempotencyKey, request.Script = bytes.Clone(request.IdempotencyKey), copyScript(request.Script, bytes.Clone)
 	request.ReadKeys, request.ReadRanges, request.Conditions, request.Mutations = nil, nil, nil, nil
 	for _, key := range tx.request.ReadKeys {
 		request.ReadKeys = append(request.ReadKeys, bytes.Clone(key))

@@ -31,6 +31,10 @@ const (
 
 // GetDecodedBytes returns the memory that transaction takes besides the bytes of its request.
 func GetDecodedBytes(transaction *txn.Transaction) int {
-	return DecodedKeyBytes*len(transaction.ReadKeys) +
+	keyCount := len(transaction.ReadKeys)
+	if script := transaction.Script; script != nil {
+		keyCount += len(script.Keys) + len(script.Arguments)
+	}
+	return DecodedKeyBytes*keyCount +
 		decodedOperationBytes*(len(transaction.ReadRanges)+len(transaction.Conditions)+len(transaction.Mutations))
 }

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -61,10 +62,11 @@ func checkTransaction(principal *security.Principal, transaction *txn.Transactio
 			return newKeyRefusal(fmt.Sprintf("mutations[%d]", index), mutation.Key)
 		}
 	}
-	return checkKeys(principal, "read_keys", transaction.ReadKeys)
+	return cmp.Or(checkKeys(principal, "read_keys", transaction.ReadKeys),
+		checkKeys(principal, "script.keys", transaction.Script.GetKeys()))
 }
 
-// redactOutcome returns outcome without the conflict and the failures of keys that principal may not use.
+// redactOutcome returns outcome without the conflict, the failures and the script result of keys that principal may not use.
 // They occur in the outcome of another client's transaction. It omits all add results, because an outcome does
 // not have their keys. A resend of the commit gets them, since it has the keys and must match the content hash.
 func redactOutcome(principal *security.Principal, outcome *txn.Outcome) *txn.Outcome {
@@ -74,8 +76,11 @@ func redactOutcome(principal *security.Principal, outcome *txn.Outcome) *txn.Out
 	redacted := *outcome
 	redacted.AddResults = nil
 	redacted.Failures = slices.DeleteFunc(slices.Clone(outcome.Failures), func(failure txn.Failure) bool {
-		return !principal.AllowsKey(failure.Key)
+		return len(failure.Key) > 0 && !principal.AllowsKey(failure.Key)
 	})
+	if outcome.Script != nil && checkKeys(principal, "script.keys", outcome.Script.Keys) != nil {
+		redacted.Script = nil
+	}
 	if conflict := outcome.Conflict; conflict != nil {
 		if conflict.Reason == txn.ConflictKey && !principal.AllowsKey(conflict.Key) ||
 			conflict.Reason == txn.ConflictRange && !principal.AllowsRange(conflict.Range) {

@@ -39,6 +39,9 @@ func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.O
 	if err := transaction.Validate(); err != nil {
 		return nil, err
 	}
+	if err := n.checkScriptSupport(transaction); err != nil {
+		return nil, err
+	}
 	admitted, err := n.admit(ctx, transaction.GetSize(), transaction.HasReadVersion)
 	if err != nil {
 		return nil, err

@@ -21,7 +21,9 @@ func GetBulkRange(load *pb.BulkLoad) txn.Range {
 }
 
 // IsBulkLoadOpen reports whether load, which may be nil, has been requested and has not ended.
-func IsBulkLoadOpen(load *pb.BulkLoad) bool { return load != nil && load.Phase < pb.BulkLoad_PHASE_ACTIVE }
+func IsBulkLoadOpen(load *pb.BulkLoad) bool {
+	return load != nil && load.Phase < pb.BulkLoad_PHASE_ACTIVE
+}
 
 // GetActivatedRange returns the range in which batch makes the rows of a load visible. They are not in Changes.Writes.
 func GetActivatedRange(batch *pb.Batch) (keyRange txn.Range, isActivation bool) {

@@ -12,7 +12,10 @@ import (
 // the entry is deferred.
 const StatusSkipped txn.Status = 0
 
-const resultHasDetail = 0x80
+const (
+	resultHasDetail       = 0x80
+	resultHasScriptWrites = 0x10
+)
 
 // AppendResult appends the result of one entry to Batch.Results. detail is from txn.AppendDetail.
 func AppendResult(results []byte, status txn.Status, detail []byte) []byte {
@@ -22,13 +25,31 @@ func AppendResult(results []byte, status txn.Status, detail []byte) []byte {
 	return txn.AppendBytes(append(results, byte(status)|resultHasDetail), detail)
 }
 
-// ReadResult reads one record written by AppendResult.
+// AppendScriptResult is AppendResult for an entry that may have a script. scriptWrites, from txn.AppendScriptWrites, is
+// not part of the outcome.
+func AppendScriptResult(results []byte, status txn.Status, detail, scriptWrites []byte) []byte {
+	if len(scriptWrites) == 0 {
+		return AppendResult(results, status, detail)
+	}
+	return txn.AppendBytes(AppendResult(results, status|resultHasScriptWrites, detail), scriptWrites)
+}
+
+// ReadResult is ReadScriptResult without the writes.
 func ReadResult(reader *txn.Reader) (status txn.Status, detail []byte) {
+	status, detail, _ = ReadScriptResult(reader)
+	return status, detail
+}
+
+// ReadScriptResult reads one record written by AppendResult or AppendScriptResult.
+func ReadScriptResult(reader *txn.Reader) (status txn.Status, detail, scriptWrites []byte) {
 	tag := reader.ReadUint8()
 	if tag&resultHasDetail != 0 {
 		detail = reader.ReadBytes()
 	}
-	return txn.Status(tag &^ resultHasDetail), detail
+	if tag&resultHasScriptWrites != 0 {
+		scriptWrites = reader.ReadBytes()
+	}
+	return txn.Status(tag &^ (resultHasDetail | resultHasScriptWrites)), detail, scriptWrites
 }
 
 // Write is a put, a delete or a range delete. An add appears as the put of its result.
@@ -45,8 +66,8 @@ type Write struct {
 // Changes is the effect of one batch. The zero value is ready for Expand.
 type Changes struct {
 	Batch *pb.Batch
-	// Writes are in version order and then in mutation order. A later write to a key wins. The
-	// deletes of Batch.ExpiredKeys come first, and their version has no outcome.
+	// Writes are in version order and then in mutation order, with those of a script last. A later write to a key wins.
+	// The deletes of Batch.ExpiredKeys come first, and their version has no outcome.
 	Writes   []Write
 	Outcomes []txn.Record
 
@@ -57,7 +78,7 @@ type Changes struct {
 }
 
 // Expand replaces the content of c with the effect of batch, reusing its memory. entries are the
-// queue entries of batch.Spans in order. A nil entry contributes no writes and no outcome, and an
+// queue entries of batch.Spans in order. A nil entry contributes only the writes of its script, and an
 // entry may omit mutations other than adds; this lets a shard expand its own part.
 func (c *Changes) Expand(batch *pb.Batch, entries []txn.Entry) error {
 	c.Batch, c.Writes, c.Outcomes, c.buffer = batch, c.Writes[:0], c.Outcomes[:0], c.buffer[:0]
@@ -87,9 +108,14 @@ func (c *Changes) Expand(batch *pb.Batch, entries []txn.Entry) error {
 	version := GetFirstWinnerVersion(batch) - 1
 	c.addExpiries = batch.AddExpiries
 	for _, entry := range entries {
-		status, detail := ReadResult(&results)
+		status, detail, scriptWrites := ReadScriptResult(&results)
 		if status == txn.StatusCommitted {
 			version++
+		}
+		if entry == nil && len(scriptWrites) > 0 {
+			if err := c.appendScriptWrites(scriptWrites, version); err != nil {
+				return err
+			}
 		}
 		if entry == nil || status == StatusSkipped {
 			continue
@@ -100,7 +126,7 @@ func (c *Changes) Expand(batch *pb.Batch, entries []txn.Entry) error {
 		extended := txn.AppendRecord(c.buffer, entry.ID(), entry.Hash(), status, version, GetCommitTime(batch), detail)
 		c.Outcomes = append(c.Outcomes, c.extendBuffer(extended))
 		if status == txn.StatusCommitted {
-			if err := c.appendWrites(entry, version, detail); err != nil {
+			if err := c.appendWrites(entry, version, detail, scriptWrites); err != nil {
 				return err
 			}
 		}
@@ -133,12 +159,24 @@ func (c *Changes) extendBuffer(extended []byte) []byte {
 	return extended[start:len(extended):len(extended)]
 }
 
-func (c *Changes) appendWrites(entry txn.Entry, version uint64, detail []byte) error {
+func (c *Changes) appendScriptWrites(encoded []byte, version uint64) error {
+	mutations, err := c.decoder.DecodeScriptWrites(encoded)
+	for index := range mutations {
+		mutation := &mutations[index]
+		c.Writes = append(c.Writes, Write{
+			Kind: mutation.Kind, Key: mutation.Key, Value: mutation.Value, Version: version,
+			ExpireTime: GetExpireTime(c.Batch, mutation.TTL, mutation.ExpireTime),
+		})
+	}
+	return err
+}
+
+func (c *Changes) appendWrites(entry txn.Entry, version uint64, detail, scriptWrites []byte) error {
 	t := &c.transaction
 	if err := c.decoder.DecodeWrites(entry, t); err != nil {
 		return err
 	}
-	addResults := txn.NewReader(detail)
+	addResults := txn.NewAddResultReader(detail)
 	for index := range t.Mutations {
 		mutation := &t.Mutations[index]
 		write := Write{Kind: mutation.Kind, Key: mutation.Key, Value: mutation.Value, Version: version}
@@ -158,6 +196,9 @@ func (c *Changes) appendWrites(entry txn.Entry, version uint64, detail []byte) e
 		// Not every leader has the entries for ValidateAddResults. Leaving the writes out would lose a
 		// reported commit.
 		return txn.ErrMalformed.Withf("add results of transaction %s do not match its mutations", t.ID)
+	}
+	if err := c.appendScriptWrites(scriptWrites, version); err != nil {
+		return err
 	}
 	if len(t.IdempotencyKey) > 0 {
 		value := c.extendBuffer(append(c.buffer, t.ID.String()...))

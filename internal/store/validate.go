@@ -45,10 +45,18 @@ func validateResults(batch *pb.Batch) error {
 		}
 	}
 	var record txn.Record
+	var decoder txn.Decoder
 	for results := txn.NewReader(batch.Results); results.Len() > 0; resultCount++ {
-		status, detail := ReadResult(&results)
+		status, detail, scriptWrites := ReadScriptResult(&results)
 		if results.Failed() {
 			return fmt.Errorf("result %d is truncated", resultCount)
+		}
+		if len(scriptWrites) > 0 {
+			decoder.Reset()
+			if _, err := decoder.DecodeScriptWrites(scriptWrites); err != nil || status != txn.StatusCommitted {
+				return fmt.Errorf("result %d has status %d and invalid script writes of %d bytes", resultCount, status,
+					len(scriptWrites))
+			}
 		}
 		if status == txn.StatusCommitted {
 			winnerCount++
@@ -74,7 +82,7 @@ func validateResults(batch *pb.Batch) error {
 // ValidateAddResults returns a definite error unless detail, from the result of a winner, has one result for each
 // add of t and no other.
 func ValidateAddResults(t *txn.Transaction, detail []byte) error {
-	results, isValid := txn.NewReader(detail), true
+	results, isValid := txn.NewAddResultReader(detail), true
 	for index := range t.Mutations {
 		if t.Mutations[index].Kind == txn.MutationAdd {
 			isValid = isValid && results.ReadAddResult().Index == index

@@ -11,6 +11,7 @@ type Decoder struct {
 	ranges     []Range
 	conditions []Condition
 	mutations  []Mutation
+	scripts    []Script
 
 	reader      Reader
 	previousKey []byte
@@ -19,7 +20,7 @@ type Decoder struct {
 // Reset invalidates every transaction decoded so far and reuses its memory.
 func (d *Decoder) Reset() {
 	d.keyBytes, d.keys, d.ranges = d.keyBytes[:0], d.keys[:0], d.ranges[:0]
-	d.conditions, d.mutations = d.conditions[:0], d.mutations[:0]
+	d.conditions, d.mutations, d.scripts = d.conditions[:0], d.mutations[:0], d.scripts[:0]
 }
 
 // allocate returns count elements of slab. A full slab is replaced instead of copied, because
@@ -40,7 +41,7 @@ func allocate[T any](slab *[]T, count int) []T {
 // the encoding; Transaction.Validate checks the limits.
 func (d *Decoder) Decode(entry Entry, t *Transaction) error { return d.decode(entry, t, false) }
 
-// DecodeWrites is Decode without ReadKeys, ReadRanges and Conditions, for which it retains no memory.
+// DecodeWrites is Decode without Script, ReadKeys, ReadRanges and Conditions, for which it retains no memory.
 func (d *Decoder) DecodeWrites(entry Entry, t *Transaction) error { return d.decode(entry, t, true) }
 
 func (d *Decoder) decode(entry Entry, t *Transaction, isWritesOnly bool) error {
@@ -60,7 +61,7 @@ func (d *Decoder) decode(entry Entry, t *Transaction, isWritesOnly bool) error {
 
 func (d *Decoder) readBody(t *Transaction, isWritesOnly bool) {
 	flags := d.reader.ReadUint8()
-	if flags&^(flagReadVersion|flagIdempotencyKey|flagIdempotencyTTL) != 0 {
+	if flags&^(flagReadVersion|flagIdempotencyKey|flagIdempotencyTTL|flagScript) != 0 {
 		d.reader.fail()
 	}
 	t.HasReadVersion = flags&flagReadVersion != 0
@@ -72,6 +73,11 @@ func (d *Decoder) readBody(t *Transaction, isWritesOnly bool) {
 	}
 	if flags&flagIdempotencyTTL != 0 {
 		t.IdempotencyTTL = time.Duration(d.reader.ReadVarint())
+	}
+	if flags&flagScript != 0 && isWritesOnly {
+		d.skipScript()
+	} else if flags&flagScript != 0 {
+		t.Script = d.readScript()
 	}
 	if isWritesOnly {
 		d.skipReadsAndConditions()

@@ -30,6 +30,10 @@ func (f Failure) String() string {
 		return fmt.Sprintf("idempotency_key %q holds ordinary data at version %d", f.Key, f.Version)
 	case FailureRangeReserved:
 		return fmt.Sprintf("key %.64q is in a range that is reserved for a bulk load", f.Key)
+	case FailureScriptRejected:
+		return "script rejected the transaction"
+	case FailureScriptError:
+		return "script failed"
 	case FailureVersionMismatch:
 		problem = fmt.Sprintf("has version %d", f.Version)
 	case FailureKeyAbsent:

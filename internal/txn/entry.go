@@ -25,6 +25,7 @@ const (
 	flagReadVersion    = 1 << 0
 	flagIdempotencyKey = 1 << 1
 	flagIdempotencyTTL = 1 << 2
+	flagScript         = 1 << 3
 
 	mutationKindMask = 0x0f
 	flagMin          = 1 << 4
@@ -72,7 +73,7 @@ func EncodeEntry(t *Transaction, origin uint64) Entry { return EncodeEntryInto(n
 
 // EncodeEntryInto is EncodeEntry, but overwrites buffer if that is large enough.
 func EncodeEntryInto(buffer []byte, t *Transaction, origin uint64) Entry {
-	estimate := entryHeaderBytes + 64 + 8*len(t.ReadKeys)
+	estimate := entryHeaderBytes + 64 + 8*len(t.ReadKeys) + t.Script.GetSize()
 	for index := range t.Mutations {
 		estimate += len(t.Mutations[index].Value) + 16
 	}
@@ -137,7 +138,7 @@ func selectFlag(isSet bool, flag byte) byte {
 
 func appendBody(buffer []byte, t *Transaction) []byte {
 	flags := selectFlag(t.HasReadVersion, flagReadVersion) | selectFlag(len(t.IdempotencyKey) > 0, flagIdempotencyKey)
-	flags |= selectFlag(t.IdempotencyTTL != 0, flagIdempotencyTTL)
+	flags |= selectFlag(t.IdempotencyTTL != 0, flagIdempotencyTTL) | selectFlag(t.Script != nil, flagScript)
 	e := bodyEncoder{buffer: append(buffer, flags)}
 	if t.HasReadVersion {
 		e.writeUvarint(t.ReadVersion)
@@ -147,6 +148,9 @@ func appendBody(buffer []byte, t *Transaction) []byte {
 	}
 	if t.IdempotencyTTL != 0 {
 		e.writeVarint(int64(t.IdempotencyTTL))
+	}
+	if t.Script != nil {
+		e.writeScript(t.Script)
 	}
 	e.writeUvarint(uint64(len(t.ReadKeys)))
 	for _, key := range t.ReadKeys {

@@ -42,6 +42,8 @@ type Outcome struct {
 	Conflict *Conflict
 	// Failures is set for StatusConditionFailed.
 	Failures []Failure
+	// Script is set if a script has committed, or has caused StatusConditionFailed.
+	Script *ScriptOutcome
 }
 
 // AddResult is the number that an add wrote.
@@ -92,6 +94,9 @@ const (
 	FailureAboveMax
 	// FailureIdempotencyKeyHasData is the only failure of its outcome, and has no Index.
 	FailureIdempotencyKeyHasData
+	// FailureScriptRejected and FailureScriptError are the only failure of their outcome, and have no other field.
+	FailureScriptRejected
+	FailureScriptError
 )
 
 // IsAdd reports whether r is the failure of an add instead of a condition.

@@ -56,8 +56,11 @@ func NewExpiredRecord(id ID) Record { return AppendRecord(nil, id, Hash{}, Statu
 func NewDeferredRecord(id ID) Record { return AppendRecord(nil, id, Hash{}, StatusDeferred, 0, 0, nil) }
 
 // AppendDetail appends the fields of outcome that depend on its status. The detail of a commit
-// without adds and of an abort is empty.
+// without adds or script and of an abort is empty.
 func AppendDetail(buffer []byte, outcome *Outcome) []byte {
+	if outcome.Script != nil {
+		buffer = appendScriptOutcome(buffer, outcome.Script)
+	}
 	switch outcome.Status {
 	case StatusCommitted:
 		for _, result := range outcome.AddResults {
@@ -111,6 +114,7 @@ func (r Record) Decode() (*Outcome, error) {
 	switch outcome.Status {
 	case StatusCommitted:
 		outcome.Version, outcome.CommitTime = reader.ReadUvarint(), int64(reader.ReadUvarint())
+		outcome.Script = reader.readScriptOutcome()
 		for reader.Len() > 0 {
 			outcome.AddResults = append(outcome.AddResults, reader.ReadAddResult())
 		}
@@ -119,6 +123,7 @@ func (r Record) Decode() (*Outcome, error) {
 	case StatusConflict:
 		outcome.Conflict = reader.readConflict()
 	case StatusConditionFailed:
+		outcome.Script = reader.readScriptOutcome()
 		for reader.Len() > 0 {
 			outcome.Failures = append(outcome.Failures, Failure{
 				Reason: FailureReason(reader.ReadUint8()), Index: reader.readIndex(), Key: reader.ReadBytes(),

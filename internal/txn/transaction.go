@@ -22,6 +22,8 @@ type Transaction struct {
 	ReadRanges     []Range
 	Conditions     []Condition
 	Mutations      []Mutation
+	// Script, if not nil, runs last.
+	Script *Script
 }
 
 // Range is the keys from Start up to but excluding End. An empty End means no upper bound.

@@ -12,7 +12,7 @@ func (t *Transaction) Validate() error {
 		return err
 	}
 	readCount := len(t.ReadKeys) + len(t.ReadRanges)
-	if count := readCount + len(t.Conditions) + len(t.Mutations); count > MaxOperations {
+	if count := readCount + len(t.Conditions) + len(t.Mutations) + t.countScriptOperations(); count > MaxOperations {
 		return ErrInvalidArgument.Withf("transaction has %d operations, limit is %d", count, MaxOperations)
 	}
 	if readCount > 0 && !t.HasReadVersion {
@@ -56,12 +56,15 @@ func (t *Transaction) Validate() error {
 		return ErrInvalidArgument.Withf("transaction has %d bytes of keys and values, limit is %d", size,
 			MaxTransactionBytes)
 	}
+	if t.Script != nil {
+		return t.validateScript()
+	}
 	return nil
 }
 
 // GetSize returns the bytes of t that count toward MaxTransactionBytes.
 func (t *Transaction) GetSize() int {
-	size := len(t.IdempotencyKey)
+	size := len(t.IdempotencyKey) + t.Script.GetSize()
 	for _, key := range t.ReadKeys {
 		size += len(key)
 	}

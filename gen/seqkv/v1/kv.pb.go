@@ -141,7 +141,7 @@ func (x Conflict_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Conflict_Reason.Descriptor instead.
 func (Conflict_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{19, 0}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type Failure_Reason int32
@@ -160,6 +160,10 @@ const (
 	Failure_REASON_ABOVE_MAX   Failure_Reason = 8
 	// The idempotency key holds ordinary data. Commit reports this as INVALID_ARGUMENT.
 	Failure_REASON_IDEMPOTENCY_KEY_HAS_DATA Failure_Reason = 9
+	// The script called seqkv.reject. Outcome.script has the result.
+	Failure_REASON_SCRIPT_REJECTED Failure_Reason = 10
+	// The script raised an error or exceeded a limit. Outcome.script has the message.
+	Failure_REASON_SCRIPT_ERROR Failure_Reason = 11
 	// The transaction writes into the range of a bulk load. Commit reports this as INVALID_ARGUMENT.
 	Failure_REASON_RANGE_RESERVED Failure_Reason = 32
 )
@@ -177,6 +181,8 @@ var (
 		7:  "REASON_BELOW_MIN",
 		8:  "REASON_ABOVE_MAX",
 		9:  "REASON_IDEMPOTENCY_KEY_HAS_DATA",
+		10: "REASON_SCRIPT_REJECTED",
+		11: "REASON_SCRIPT_ERROR",
 		32: "REASON_RANGE_RESERVED",
 	}
 	Failure_Reason_value = map[string]int32{
@@ -190,6 +196,8 @@ var (
 		"REASON_BELOW_MIN":                7,
 		"REASON_ABOVE_MAX":                8,
 		"REASON_IDEMPOTENCY_KEY_HAS_DATA": 9,
+		"REASON_SCRIPT_REJECTED":          10,
+		"REASON_SCRIPT_ERROR":             11,
 		"REASON_RANGE_RESERVED":           32,
 	}
 )
@@ -218,7 +226,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{20, 0}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // The keys from start up to but excluding end. An empty end means no upper bound.
@@ -1140,6 +1148,68 @@ func (x *Add) GetClamp() bool {
 	return false
 }
 
+// Lua code that the sequencer runs once the reads, conditions and adds of its transaction have passed.
+type Script struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// The only keys that the script can read and write. No other mutation may write them.
+	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Arguments     [][]byte `protobuf:"bytes,3,rep,name=arguments,proto3" json:"arguments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Script) Reset() {
+	*x = Script{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Script) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Script) ProtoMessage() {}
+
+func (x *Script) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Script.ProtoReflect.Descriptor instead.
+func (*Script) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Script) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Script) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Script) GetArguments() [][]byte {
+	if x != nil {
+		return x.Arguments
+	}
+	return nil
+}
+
 type Mutation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -1148,6 +1218,7 @@ type Mutation struct {
 	//	*Mutation_Delete
 	//	*Mutation_DeleteRange
 	//	*Mutation_Add
+	//	*Mutation_Script
 	Operation     isMutation_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1155,7 +1226,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[14]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1238,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[14]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1251,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Mutation) GetOperation() isMutation_Operation {
@@ -1226,6 +1297,15 @@ func (x *Mutation) GetAdd() *Add {
 	return nil
 }
 
+func (x *Mutation) GetScript() *Script {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_Script); ok {
+			return x.Script
+		}
+	}
+	return nil
+}
+
 type isMutation_Operation interface {
 	isMutation_Operation()
 }
@@ -1247,6 +1327,11 @@ type Mutation_Add struct {
 	Add *Add `protobuf:"bytes,4,opt,name=add,proto3,oneof"`
 }
 
+type Mutation_Script struct {
+	// Only as the last mutation.
+	Script *Script `protobuf:"bytes,20,opt,name=script,proto3,oneof"`
+}
+
 func (*Mutation_Put) isMutation_Operation() {}
 
 func (*Mutation_Delete) isMutation_Operation() {}
@@ -1254,6 +1339,8 @@ func (*Mutation_Delete) isMutation_Operation() {}
 func (*Mutation_DeleteRange) isMutation_Operation() {}
 
 func (*Mutation_Add) isMutation_Operation() {}
+
+func (*Mutation_Script) isMutation_Operation() {}
 
 type CommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1278,7 +1365,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[15]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1377,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[15]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1390,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitRequest) GetTransactionId() string {
@@ -1371,7 +1458,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[16]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1470,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[16]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1483,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommitResponse) GetOutcome() *Outcome {
@@ -1419,14 +1506,17 @@ type Outcome struct {
 	// For STATUS_CONFLICT.
 	Conflict *Conflict `protobuf:"bytes,6,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// For STATUS_CONDITION_FAILED.
-	Failures      []*Failure `protobuf:"bytes,7,rep,name=failures,proto3" json:"failures,omitempty"`
+	Failures []*Failure `protobuf:"bytes,7,rep,name=failures,proto3" json:"failures,omitempty"`
+	// For a script that has committed or has caused STATUS_CONDITION_FAILED. An outcome query omits it unless the token
+	// may use all keys of the script.
+	Script        *ScriptOutcome `protobuf:"bytes,20,opt,name=script,proto3" json:"script,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[17]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1528,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[17]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1541,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Outcome) GetStatus() Status {
@@ -1503,6 +1593,67 @@ func (x *Outcome) GetFailures() []*Failure {
 	return nil
 }
 
+func (x *Outcome) GetScript() *ScriptOutcome {
+	if x != nil {
+		return x.Script
+	}
+	return nil
+}
+
+type ScriptOutcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the script returned or passed to seqkv.reject. With REASON_SCRIPT_ERROR it is the error message.
+	Result []byte `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	// The keys that the script declared.
+	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScriptOutcome) Reset() {
+	*x = ScriptOutcome{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScriptOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScriptOutcome) ProtoMessage() {}
+
+func (x *ScriptOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScriptOutcome.ProtoReflect.Descriptor instead.
+func (*ScriptOutcome) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ScriptOutcome) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *ScriptOutcome) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type AddResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Index in CommitRequest.mutations.
@@ -1514,7 +1665,7 @@ type AddResult struct {
 
 func (x *AddResult) Reset() {
 	*x = AddResult{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[18]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1677,7 @@ func (x *AddResult) String() string {
 func (*AddResult) ProtoMessage() {}
 
 func (x *AddResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[18]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1690,7 @@ func (x *AddResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddResult.ProtoReflect.Descriptor instead.
 func (*AddResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddResult) GetIndex() uint32 {
@@ -1571,7 +1722,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[19]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1734,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[19]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1747,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Conflict) GetReason() Conflict_Reason {
@@ -1649,7 +1800,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[20]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1812,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[20]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1825,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -1721,7 +1872,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[21]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1884,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[21]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1897,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetOutcomeRequest) GetTransactionId() string {
@@ -1765,7 +1916,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[22]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1928,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[22]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1941,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{22}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() *Outcome {
@@ -1809,7 +1960,7 @@ type LookupOutcomeRequest struct {
 
 func (x *LookupOutcomeRequest) Reset() {
 	*x = LookupOutcomeRequest{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[23]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1972,7 @@ func (x *LookupOutcomeRequest) String() string {
 func (*LookupOutcomeRequest) ProtoMessage() {}
 
 func (x *LookupOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[23]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1985,7 @@ func (x *LookupOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*LookupOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{23}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LookupOutcomeRequest) GetTransactionId() string {
@@ -1854,7 +2005,7 @@ type LookupOutcomeResponse struct {
 
 func (x *LookupOutcomeResponse) Reset() {
 	*x = LookupOutcomeResponse{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[24]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2017,7 @@ func (x *LookupOutcomeResponse) String() string {
 func (*LookupOutcomeResponse) ProtoMessage() {}
 
 func (x *LookupOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[24]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2030,7 @@ func (x *LookupOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*LookupOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{24}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LookupOutcomeResponse) GetOutcome() *Outcome {
@@ -1897,7 +2048,7 @@ type NewTransactionIDRequest struct {
 
 func (x *NewTransactionIDRequest) Reset() {
 	*x = NewTransactionIDRequest{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[25]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2060,7 @@ func (x *NewTransactionIDRequest) String() string {
 func (*NewTransactionIDRequest) ProtoMessage() {}
 
 func (x *NewTransactionIDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[25]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2073,7 @@ func (x *NewTransactionIDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewTransactionIDRequest.ProtoReflect.Descriptor instead.
 func (*NewTransactionIDRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{25}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{27}
 }
 
 type NewTransactionIDResponse struct {
@@ -1934,7 +2085,7 @@ type NewTransactionIDResponse struct {
 
 func (x *NewTransactionIDResponse) Reset() {
 	*x = NewTransactionIDResponse{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[26]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2097,7 @@ func (x *NewTransactionIDResponse) String() string {
 func (*NewTransactionIDResponse) ProtoMessage() {}
 
 func (x *NewTransactionIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[26]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2110,7 @@ func (x *NewTransactionIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewTransactionIDResponse.ProtoReflect.Descriptor instead.
 func (*NewTransactionIDResponse) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{26}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NewTransactionIDResponse) GetTransactionId() string {
@@ -1977,7 +2128,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[27]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2140,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[27]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2153,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{27}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{29}
 }
 
 type GetStatusResponse struct {
@@ -2014,7 +2165,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[28]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2177,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[28]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2190,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{28}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetStatusResponse) GetStatus() *ClusterStatus {
@@ -2076,7 +2227,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[29]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2239,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[29]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2252,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{29}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -2214,7 +2365,7 @@ type GetTopRequest struct {
 
 func (x *GetTopRequest) Reset() {
 	*x = GetTopRequest{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[30]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2377,7 @@ func (x *GetTopRequest) String() string {
 func (*GetTopRequest) ProtoMessage() {}
 
 func (x *GetTopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[30]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2390,7 @@ func (x *GetTopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopRequest.ProtoReflect.Descriptor instead.
 func (*GetTopRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{30}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetTopRequest) GetPrefix() []byte {
@@ -2265,7 +2416,7 @@ type GetTopResponse struct {
 
 func (x *GetTopResponse) Reset() {
 	*x = GetTopResponse{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[31]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2428,7 @@ func (x *GetTopResponse) String() string {
 func (*GetTopResponse) ProtoMessage() {}
 
 func (x *GetTopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[31]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2441,7 @@ func (x *GetTopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopResponse.ProtoReflect.Descriptor instead.
 func (*GetTopResponse) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{31}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetTopResponse) GetTop() *Top {
@@ -2317,7 +2468,7 @@ type Top struct {
 
 func (x *Top) Reset() {
 	*x = Top{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[32]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2480,7 @@ func (x *Top) String() string {
 func (*Top) ProtoMessage() {}
 
 func (x *Top) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[32]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2493,7 @@ func (x *Top) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Top.ProtoReflect.Descriptor instead.
 func (*Top) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{32}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Top) GetKeys() []*Top_Usage {
@@ -2385,7 +2536,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[33]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2548,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[33]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2561,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{33}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ErrorDetail) GetReason() string {
@@ -2442,7 +2593,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[34]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2605,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[34]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2618,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{34}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WatchRequest) GetPrefix() []byte {
@@ -2516,7 +2667,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[35]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2679,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[35]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2692,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{35}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchResponse) GetVersion() uint64 {
@@ -2595,7 +2746,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[36]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2758,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[36]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2771,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{36}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Change) GetKey() []byte {
@@ -2682,7 +2833,7 @@ type ClusterStatus_Store struct {
 
 func (x *ClusterStatus_Store) Reset() {
 	*x = ClusterStatus_Store{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[37]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2845,7 @@ func (x *ClusterStatus_Store) String() string {
 func (*ClusterStatus_Store) ProtoMessage() {}
 
 func (x *ClusterStatus_Store) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[37]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2858,7 @@ func (x *ClusterStatus_Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus_Store.ProtoReflect.Descriptor instead.
 func (*ClusterStatus_Store) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{29, 0}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *ClusterStatus_Store) GetName() string {
@@ -2770,7 +2921,7 @@ type ClusterStatus_NodeVersion struct {
 
 func (x *ClusterStatus_NodeVersion) Reset() {
 	*x = ClusterStatus_NodeVersion{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[38]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2933,7 @@ func (x *ClusterStatus_NodeVersion) String() string {
 func (*ClusterStatus_NodeVersion) ProtoMessage() {}
 
 func (x *ClusterStatus_NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[38]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2946,7 @@ func (x *ClusterStatus_NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus_NodeVersion.ProtoReflect.Descriptor instead.
 func (*ClusterStatus_NodeVersion) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{29, 1}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{31, 1}
 }
 
 func (x *ClusterStatus_NodeVersion) GetBuild() string {
@@ -2829,7 +2980,7 @@ type ClusterStatus_HotKey struct {
 
 func (x *ClusterStatus_HotKey) Reset() {
 	*x = ClusterStatus_HotKey{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[39]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +2992,7 @@ func (x *ClusterStatus_HotKey) String() string {
 func (*ClusterStatus_HotKey) ProtoMessage() {}
 
 func (x *ClusterStatus_HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[39]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +3005,7 @@ func (x *ClusterStatus_HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus_HotKey.ProtoReflect.Descriptor instead.
 func (*ClusterStatus_HotKey) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{29, 2}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{31, 2}
 }
 
 func (x *ClusterStatus_HotKey) GetKey() []byte {
@@ -2887,7 +3038,7 @@ type Top_Usage struct {
 
 func (x *Top_Usage) Reset() {
 	*x = Top_Usage{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[40]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +3050,7 @@ func (x *Top_Usage) String() string {
 func (*Top_Usage) ProtoMessage() {}
 
 func (x *Top_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[40]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3063,7 @@ func (x *Top_Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Top_Usage.ProtoReflect.Descriptor instead.
 func (*Top_Usage) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{32, 0}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *Top_Usage) GetKey() []byte {
@@ -2964,7 +3115,7 @@ type Top_Stage struct {
 
 func (x *Top_Stage) Reset() {
 	*x = Top_Stage{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[41]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3127,7 @@ func (x *Top_Stage) String() string {
 func (*Top_Stage) ProtoMessage() {}
 
 func (x *Top_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[41]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3140,7 @@ func (x *Top_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Top_Stage.ProtoReflect.Descriptor instead.
 func (*Top_Stage) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{32, 1}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{34, 1}
 }
 
 func (x *Top_Stage) GetName() string {
@@ -3098,12 +3249,17 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x03max\x18\x04 \x01(\x03H\x01R\x03max\x88\x01\x01\x12\x14\n" +
 	"\x05clamp\x18\x05 \x01(\bR\x05clampB\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\xbf\x01\n" +
+	"\x04_max\"R\n" +
+	"\x06Script\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1c\n" +
+	"\targuments\x18\x03 \x03(\fR\targuments\"\xeb\x01\n" +
 	"\bMutation\x12!\n" +
 	"\x03put\x18\x01 \x01(\v2\r.seqkv.v1.PutH\x00R\x03put\x12*\n" +
 	"\x06delete\x18\x02 \x01(\v2\x10.seqkv.v1.DeleteH\x00R\x06delete\x124\n" +
 	"\fdelete_range\x18\x03 \x01(\v2\x0f.seqkv.v1.RangeH\x00R\vdeleteRange\x12!\n" +
-	"\x03add\x18\x04 \x01(\v2\r.seqkv.v1.AddH\x00R\x03addB\v\n" +
+	"\x03add\x18\x04 \x01(\v2\r.seqkv.v1.AddH\x00R\x03add\x12*\n" +
+	"\x06script\x18\x14 \x01(\v2\x10.seqkv.v1.ScriptH\x00R\x06scriptB\v\n" +
 	"\toperation\"\xab\x03\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12,\n" +
@@ -3120,7 +3276,7 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x10_idempotency_keyB\x0f\n" +
 	"\r_read_version\"=\n" +
 	"\x0eCommitResponse\x12+\n" +
-	"\aoutcome\x18\x01 \x01(\v2\x11.seqkv.v1.OutcomeR\aoutcome\"\xc6\x02\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x11.seqkv.v1.OutcomeR\aoutcome\"\xf7\x02\n" +
 	"\aOutcome\x12(\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x10.seqkv.v1.StatusR\x06status\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x18\n" +
@@ -3130,7 +3286,11 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\vadd_results\x18\x05 \x03(\v2\x13.seqkv.v1.AddResultR\n" +
 	"addResults\x12.\n" +
 	"\bconflict\x18\x06 \x01(\v2\x12.seqkv.v1.ConflictR\bconflict\x12-\n" +
-	"\bfailures\x18\a \x03(\v2\x11.seqkv.v1.FailureR\bfailures\"9\n" +
+	"\bfailures\x18\a \x03(\v2\x11.seqkv.v1.FailureR\bfailures\x12/\n" +
+	"\x06script\x18\x14 \x01(\v2\x17.seqkv.v1.ScriptOutcomeR\x06script\";\n" +
+	"\rScriptOutcome\x12\x16\n" +
+	"\x06result\x18\x01 \x01(\fR\x06result\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"9\n" +
 	"\tAddResult\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\"\xdd\x02\n" +
@@ -3145,13 +3305,13 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x12REASON_KEY_WRITTEN\x10\x01\x12\x18\n" +
 	"\x14REASON_RANGE_WRITTEN\x10\x02\x12\x1f\n" +
 	"\x1bREASON_READ_VERSION_TOO_OLD\x10\x03\x12!\n" +
-	"\x1dREASON_READ_VERSION_IN_FUTURE\x10\x04\"\xb7\x03\n" +
+	"\x1dREASON_READ_VERSION_IN_FUTURE\x10\x04\"\xec\x03\n" +
 	"\aFailure\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.seqkv.v1.Failure.ReasonR\x06reason\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x03R\x06number\"\x9f\x02\n" +
+	"\x06number\x18\x05 \x01(\x03R\x06number\"\xd4\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_VERSION_MISMATCH\x10\x01\x12\x15\n" +
@@ -3162,7 +3322,10 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x0fREASON_OVERFLOW\x10\x06\x12\x14\n" +
 	"\x10REASON_BELOW_MIN\x10\a\x12\x14\n" +
 	"\x10REASON_ABOVE_MAX\x10\b\x12#\n" +
-	"\x1fREASON_IDEMPOTENCY_KEY_HAS_DATA\x10\t\x12\x19\n" +
+	"\x1fREASON_IDEMPOTENCY_KEY_HAS_DATA\x10\t\x12\x1a\n" +
+	"\x16REASON_SCRIPT_REJECTED\x10\n" +
+	"\x12\x17\n" +
+	"\x13REASON_SCRIPT_ERROR\x10\v\x12\x19\n" +
 	"\x15REASON_RANGE_RESERVED\x10 \":\n" +
 	"\x11GetOutcomeRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\"A\n" +
@@ -3293,7 +3456,7 @@ func file_seqkv_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_seqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_seqkv_v1_kv_proto_goTypes = []any{
 	(Status)(0),                       // 0: seqkv.v1.Status
 	(Conflict_Reason)(0),              // 1: seqkv.v1.Conflict.Reason
@@ -3312,101 +3475,105 @@ var file_seqkv_v1_kv_proto_goTypes = []any{
 	(*Put)(nil),                       // 14: seqkv.v1.Put
 	(*Delete)(nil),                    // 15: seqkv.v1.Delete
 	(*Add)(nil),                       // 16: seqkv.v1.Add
-	(*Mutation)(nil),                  // 17: seqkv.v1.Mutation
-	(*CommitRequest)(nil),             // 18: seqkv.v1.CommitRequest
-	(*CommitResponse)(nil),            // 19: seqkv.v1.CommitResponse
-	(*Outcome)(nil),                   // 20: seqkv.v1.Outcome
-	(*AddResult)(nil),                 // 21: seqkv.v1.AddResult
-	(*Conflict)(nil),                  // 22: seqkv.v1.Conflict
-	(*Failure)(nil),                   // 23: seqkv.v1.Failure
-	(*GetOutcomeRequest)(nil),         // 24: seqkv.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),        // 25: seqkv.v1.GetOutcomeResponse
-	(*LookupOutcomeRequest)(nil),      // 26: seqkv.v1.LookupOutcomeRequest
-	(*LookupOutcomeResponse)(nil),     // 27: seqkv.v1.LookupOutcomeResponse
-	(*NewTransactionIDRequest)(nil),   // 28: seqkv.v1.NewTransactionIDRequest
-	(*NewTransactionIDResponse)(nil),  // 29: seqkv.v1.NewTransactionIDResponse
-	(*GetStatusRequest)(nil),          // 30: seqkv.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 31: seqkv.v1.GetStatusResponse
-	(*ClusterStatus)(nil),             // 32: seqkv.v1.ClusterStatus
-	(*GetTopRequest)(nil),             // 33: seqkv.v1.GetTopRequest
-	(*GetTopResponse)(nil),            // 34: seqkv.v1.GetTopResponse
-	(*Top)(nil),                       // 35: seqkv.v1.Top
-	(*ErrorDetail)(nil),               // 36: seqkv.v1.ErrorDetail
-	(*WatchRequest)(nil),              // 37: seqkv.v1.WatchRequest
-	(*WatchResponse)(nil),             // 38: seqkv.v1.WatchResponse
-	(*Change)(nil),                    // 39: seqkv.v1.Change
-	(*ClusterStatus_Store)(nil),       // 40: seqkv.v1.ClusterStatus.Store
-	(*ClusterStatus_NodeVersion)(nil), // 41: seqkv.v1.ClusterStatus.NodeVersion
-	(*ClusterStatus_HotKey)(nil),      // 42: seqkv.v1.ClusterStatus.HotKey
-	(*Top_Usage)(nil),                 // 43: seqkv.v1.Top.Usage
-	(*Top_Stage)(nil),                 // 44: seqkv.v1.Top.Stage
-	(*timestamppb.Timestamp)(nil),     // 45: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 46: google.protobuf.Duration
+	(*Script)(nil),                    // 17: seqkv.v1.Script
+	(*Mutation)(nil),                  // 18: seqkv.v1.Mutation
+	(*CommitRequest)(nil),             // 19: seqkv.v1.CommitRequest
+	(*CommitResponse)(nil),            // 20: seqkv.v1.CommitResponse
+	(*Outcome)(nil),                   // 21: seqkv.v1.Outcome
+	(*ScriptOutcome)(nil),             // 22: seqkv.v1.ScriptOutcome
+	(*AddResult)(nil),                 // 23: seqkv.v1.AddResult
+	(*Conflict)(nil),                  // 24: seqkv.v1.Conflict
+	(*Failure)(nil),                   // 25: seqkv.v1.Failure
+	(*GetOutcomeRequest)(nil),         // 26: seqkv.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),        // 27: seqkv.v1.GetOutcomeResponse
+	(*LookupOutcomeRequest)(nil),      // 28: seqkv.v1.LookupOutcomeRequest
+	(*LookupOutcomeResponse)(nil),     // 29: seqkv.v1.LookupOutcomeResponse
+	(*NewTransactionIDRequest)(nil),   // 30: seqkv.v1.NewTransactionIDRequest
+	(*NewTransactionIDResponse)(nil),  // 31: seqkv.v1.NewTransactionIDResponse
+	(*GetStatusRequest)(nil),          // 32: seqkv.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 33: seqkv.v1.GetStatusResponse
+	(*ClusterStatus)(nil),             // 34: seqkv.v1.ClusterStatus
+	(*GetTopRequest)(nil),             // 35: seqkv.v1.GetTopRequest
+	(*GetTopResponse)(nil),            // 36: seqkv.v1.GetTopResponse
+	(*Top)(nil),                       // 37: seqkv.v1.Top
+	(*ErrorDetail)(nil),               // 38: seqkv.v1.ErrorDetail
+	(*WatchRequest)(nil),              // 39: seqkv.v1.WatchRequest
+	(*WatchResponse)(nil),             // 40: seqkv.v1.WatchResponse
+	(*Change)(nil),                    // 41: seqkv.v1.Change
+	(*ClusterStatus_Store)(nil),       // 42: seqkv.v1.ClusterStatus.Store
+	(*ClusterStatus_NodeVersion)(nil), // 43: seqkv.v1.ClusterStatus.NodeVersion
+	(*ClusterStatus_HotKey)(nil),      // 44: seqkv.v1.ClusterStatus.HotKey
+	(*Top_Usage)(nil),                 // 45: seqkv.v1.Top.Usage
+	(*Top_Stage)(nil),                 // 46: seqkv.v1.Top.Stage
+	(*timestamppb.Timestamp)(nil),     // 47: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 48: google.protobuf.Duration
 }
 var file_seqkv_v1_kv_proto_depIdxs = []int32{
-	45, // 0: seqkv.v1.Entry.expire_time:type_name -> google.protobuf.Timestamp
+	47, // 0: seqkv.v1.Entry.expire_time:type_name -> google.protobuf.Timestamp
 	4,  // 1: seqkv.v1.ReadResponse.entries:type_name -> seqkv.v1.Entry
 	4,  // 2: seqkv.v1.ScanResponse.entries:type_name -> seqkv.v1.Entry
 	3,  // 3: seqkv.v1.ScanResponse.covered:type_name -> seqkv.v1.Range
-	46, // 4: seqkv.v1.Put.ttl:type_name -> google.protobuf.Duration
-	45, // 5: seqkv.v1.Put.expire_time:type_name -> google.protobuf.Timestamp
+	48, // 4: seqkv.v1.Put.ttl:type_name -> google.protobuf.Duration
+	47, // 5: seqkv.v1.Put.expire_time:type_name -> google.protobuf.Timestamp
 	14, // 6: seqkv.v1.Mutation.put:type_name -> seqkv.v1.Put
 	15, // 7: seqkv.v1.Mutation.delete:type_name -> seqkv.v1.Delete
 	3,  // 8: seqkv.v1.Mutation.delete_range:type_name -> seqkv.v1.Range
 	16, // 9: seqkv.v1.Mutation.add:type_name -> seqkv.v1.Add
-	3,  // 10: seqkv.v1.CommitRequest.read_ranges:type_name -> seqkv.v1.Range
-	13, // 11: seqkv.v1.CommitRequest.conditions:type_name -> seqkv.v1.Condition
-	17, // 12: seqkv.v1.CommitRequest.mutations:type_name -> seqkv.v1.Mutation
-	46, // 13: seqkv.v1.CommitRequest.idempotency_ttl:type_name -> google.protobuf.Duration
-	20, // 14: seqkv.v1.CommitResponse.outcome:type_name -> seqkv.v1.Outcome
-	0,  // 15: seqkv.v1.Outcome.status:type_name -> seqkv.v1.Status
-	45, // 16: seqkv.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
-	21, // 17: seqkv.v1.Outcome.add_results:type_name -> seqkv.v1.AddResult
-	22, // 18: seqkv.v1.Outcome.conflict:type_name -> seqkv.v1.Conflict
-	23, // 19: seqkv.v1.Outcome.failures:type_name -> seqkv.v1.Failure
-	1,  // 20: seqkv.v1.Conflict.reason:type_name -> seqkv.v1.Conflict.Reason
-	3,  // 21: seqkv.v1.Conflict.range:type_name -> seqkv.v1.Range
-	2,  // 22: seqkv.v1.Failure.reason:type_name -> seqkv.v1.Failure.Reason
-	20, // 23: seqkv.v1.GetOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
-	20, // 24: seqkv.v1.LookupOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
-	32, // 25: seqkv.v1.GetStatusResponse.status:type_name -> seqkv.v1.ClusterStatus
-	40, // 26: seqkv.v1.ClusterStatus.stores:type_name -> seqkv.v1.ClusterStatus.Store
-	41, // 27: seqkv.v1.ClusterStatus.node_versions:type_name -> seqkv.v1.ClusterStatus.NodeVersion
-	42, // 28: seqkv.v1.ClusterStatus.hot_keys:type_name -> seqkv.v1.ClusterStatus.HotKey
-	35, // 29: seqkv.v1.GetTopResponse.top:type_name -> seqkv.v1.Top
-	43, // 30: seqkv.v1.Top.keys:type_name -> seqkv.v1.Top.Usage
-	43, // 31: seqkv.v1.Top.prefixes:type_name -> seqkv.v1.Top.Usage
-	44, // 32: seqkv.v1.Top.stages:type_name -> seqkv.v1.Top.Stage
-	45, // 33: seqkv.v1.WatchResponse.commit_time:type_name -> google.protobuf.Timestamp
-	39, // 34: seqkv.v1.WatchResponse.changes:type_name -> seqkv.v1.Change
-	45, // 35: seqkv.v1.Change.expire_time:type_name -> google.protobuf.Timestamp
-	5,  // 36: seqkv.v1.KVService.Read:input_type -> seqkv.v1.ReadRequest
-	7,  // 37: seqkv.v1.KVService.Scan:input_type -> seqkv.v1.ScanRequest
-	8,  // 38: seqkv.v1.KVService.CreateSnapshot:input_type -> seqkv.v1.CreateSnapshotRequest
-	10, // 39: seqkv.v1.KVService.ReleaseSnapshot:input_type -> seqkv.v1.ReleaseSnapshotRequest
-	18, // 40: seqkv.v1.KVService.Commit:input_type -> seqkv.v1.CommitRequest
-	24, // 41: seqkv.v1.KVService.GetOutcome:input_type -> seqkv.v1.GetOutcomeRequest
-	26, // 42: seqkv.v1.KVService.LookupOutcome:input_type -> seqkv.v1.LookupOutcomeRequest
-	28, // 43: seqkv.v1.KVService.NewTransactionID:input_type -> seqkv.v1.NewTransactionIDRequest
-	30, // 44: seqkv.v1.KVService.GetStatus:input_type -> seqkv.v1.GetStatusRequest
-	33, // 45: seqkv.v1.KVService.GetTop:input_type -> seqkv.v1.GetTopRequest
-	37, // 46: seqkv.v1.KVService.Watch:input_type -> seqkv.v1.WatchRequest
-	6,  // 47: seqkv.v1.KVService.Read:output_type -> seqkv.v1.ReadResponse
-	12, // 48: seqkv.v1.KVService.Scan:output_type -> seqkv.v1.ScanResponse
-	9,  // 49: seqkv.v1.KVService.CreateSnapshot:output_type -> seqkv.v1.CreateSnapshotResponse
-	11, // 50: seqkv.v1.KVService.ReleaseSnapshot:output_type -> seqkv.v1.ReleaseSnapshotResponse
-	19, // 51: seqkv.v1.KVService.Commit:output_type -> seqkv.v1.CommitResponse
-	25, // 52: seqkv.v1.KVService.GetOutcome:output_type -> seqkv.v1.GetOutcomeResponse
-	27, // 53: seqkv.v1.KVService.LookupOutcome:output_type -> seqkv.v1.LookupOutcomeResponse
-	29, // 54: seqkv.v1.KVService.NewTransactionID:output_type -> seqkv.v1.NewTransactionIDResponse
-	31, // 55: seqkv.v1.KVService.GetStatus:output_type -> seqkv.v1.GetStatusResponse
-	34, // 56: seqkv.v1.KVService.GetTop:output_type -> seqkv.v1.GetTopResponse
-	38, // 57: seqkv.v1.KVService.Watch:output_type -> seqkv.v1.WatchResponse
-	47, // [47:58] is the sub-list for method output_type
-	36, // [36:47] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	17, // 10: seqkv.v1.Mutation.script:type_name -> seqkv.v1.Script
+	3,  // 11: seqkv.v1.CommitRequest.read_ranges:type_name -> seqkv.v1.Range
+	13, // 12: seqkv.v1.CommitRequest.conditions:type_name -> seqkv.v1.Condition
+	18, // 13: seqkv.v1.CommitRequest.mutations:type_name -> seqkv.v1.Mutation
+	48, // 14: seqkv.v1.CommitRequest.idempotency_ttl:type_name -> google.protobuf.Duration
+	21, // 15: seqkv.v1.CommitResponse.outcome:type_name -> seqkv.v1.Outcome
+	0,  // 16: seqkv.v1.Outcome.status:type_name -> seqkv.v1.Status
+	47, // 17: seqkv.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
+	23, // 18: seqkv.v1.Outcome.add_results:type_name -> seqkv.v1.AddResult
+	24, // 19: seqkv.v1.Outcome.conflict:type_name -> seqkv.v1.Conflict
+	25, // 20: seqkv.v1.Outcome.failures:type_name -> seqkv.v1.Failure
+	22, // 21: seqkv.v1.Outcome.script:type_name -> seqkv.v1.ScriptOutcome
+	1,  // 22: seqkv.v1.Conflict.reason:type_name -> seqkv.v1.Conflict.Reason
+	3,  // 23: seqkv.v1.Conflict.range:type_name -> seqkv.v1.Range
+	2,  // 24: seqkv.v1.Failure.reason:type_name -> seqkv.v1.Failure.Reason
+	21, // 25: seqkv.v1.GetOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
+	21, // 26: seqkv.v1.LookupOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
+	34, // 27: seqkv.v1.GetStatusResponse.status:type_name -> seqkv.v1.ClusterStatus
+	42, // 28: seqkv.v1.ClusterStatus.stores:type_name -> seqkv.v1.ClusterStatus.Store
+	43, // 29: seqkv.v1.ClusterStatus.node_versions:type_name -> seqkv.v1.ClusterStatus.NodeVersion
+	44, // 30: seqkv.v1.ClusterStatus.hot_keys:type_name -> seqkv.v1.ClusterStatus.HotKey
+	37, // 31: seqkv.v1.GetTopResponse.top:type_name -> seqkv.v1.Top
+	45, // 32: seqkv.v1.Top.keys:type_name -> seqkv.v1.Top.Usage
+	45, // 33: seqkv.v1.Top.prefixes:type_name -> seqkv.v1.Top.Usage
+	46, // 34: seqkv.v1.Top.stages:type_name -> seqkv.v1.Top.Stage
+	47, // 35: seqkv.v1.WatchResponse.commit_time:type_name -> google.protobuf.Timestamp
+	41, // 36: seqkv.v1.WatchResponse.changes:type_name -> seqkv.v1.Change
+	47, // 37: seqkv.v1.Change.expire_time:type_name -> google.protobuf.Timestamp
+	5,  // 38: seqkv.v1.KVService.Read:input_type -> seqkv.v1.ReadRequest
+	7,  // 39: seqkv.v1.KVService.Scan:input_type -> seqkv.v1.ScanRequest
+	8,  // 40: seqkv.v1.KVService.CreateSnapshot:input_type -> seqkv.v1.CreateSnapshotRequest
+	10, // 41: seqkv.v1.KVService.ReleaseSnapshot:input_type -> seqkv.v1.ReleaseSnapshotRequest
+	19, // 42: seqkv.v1.KVService.Commit:input_type -> seqkv.v1.CommitRequest
+	26, // 43: seqkv.v1.KVService.GetOutcome:input_type -> seqkv.v1.GetOutcomeRequest
+	28, // 44: seqkv.v1.KVService.LookupOutcome:input_type -> seqkv.v1.LookupOutcomeRequest
+	30, // 45: seqkv.v1.KVService.NewTransactionID:input_type -> seqkv.v1.NewTransactionIDRequest
+	32, // 46: seqkv.v1.KVService.GetStatus:input_type -> seqkv.v1.GetStatusRequest
+	35, // 47: seqkv.v1.KVService.GetTop:input_type -> seqkv.v1.GetTopRequest
+	39, // 48: seqkv.v1.KVService.Watch:input_type -> seqkv.v1.WatchRequest
+	6,  // 49: seqkv.v1.KVService.Read:output_type -> seqkv.v1.ReadResponse
+	12, // 50: seqkv.v1.KVService.Scan:output_type -> seqkv.v1.ScanResponse
+	9,  // 51: seqkv.v1.KVService.CreateSnapshot:output_type -> seqkv.v1.CreateSnapshotResponse
+	11, // 52: seqkv.v1.KVService.ReleaseSnapshot:output_type -> seqkv.v1.ReleaseSnapshotResponse
+	20, // 53: seqkv.v1.KVService.Commit:output_type -> seqkv.v1.CommitResponse
+	27, // 54: seqkv.v1.KVService.GetOutcome:output_type -> seqkv.v1.GetOutcomeResponse
+	29, // 55: seqkv.v1.KVService.LookupOutcome:output_type -> seqkv.v1.LookupOutcomeResponse
+	31, // 56: seqkv.v1.KVService.NewTransactionID:output_type -> seqkv.v1.NewTransactionIDResponse
+	33, // 57: seqkv.v1.KVService.GetStatus:output_type -> seqkv.v1.GetStatusResponse
+	36, // 58: seqkv.v1.KVService.GetTop:output_type -> seqkv.v1.GetTopResponse
+	40, // 59: seqkv.v1.KVService.Watch:output_type -> seqkv.v1.WatchResponse
+	49, // [49:60] is the sub-list for method output_type
+	38, // [38:49] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_v1_kv_proto_init() }
@@ -3422,21 +3589,22 @@ func file_seqkv_v1_kv_proto_init() {
 		(*Condition_Value)(nil),
 	}
 	file_seqkv_v1_kv_proto_msgTypes[13].OneofWrappers = []any{}
-	file_seqkv_v1_kv_proto_msgTypes[14].OneofWrappers = []any{
+	file_seqkv_v1_kv_proto_msgTypes[15].OneofWrappers = []any{
 		(*Mutation_Put)(nil),
 		(*Mutation_Delete)(nil),
 		(*Mutation_DeleteRange)(nil),
 		(*Mutation_Add)(nil),
+		(*Mutation_Script)(nil),
 	}
-	file_seqkv_v1_kv_proto_msgTypes[15].OneofWrappers = []any{}
-	file_seqkv_v1_kv_proto_msgTypes[34].OneofWrappers = []any{}
+	file_seqkv_v1_kv_proto_msgTypes[16].OneofWrappers = []any{}
+	file_seqkv_v1_kv_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_v1_kv_proto_rawDesc), len(file_seqkv_v1_kv_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

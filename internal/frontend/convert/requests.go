@@ -103,7 +103,7 @@ func EncodeTransaction(transaction *txn.Transaction) *seqkvv1.CommitRequest {
 		ReadKeys:       transaction.ReadKeys,
 		ReadRanges:     mapSlice(transaction.ReadRanges, encodeRange),
 		Conditions:     mapSlice(transaction.Conditions, encodeCondition),
-		Mutations:      mapSlice(transaction.Mutations, encodeMutation),
+		Mutations:      appendScript(mapSlice(transaction.Mutations, encodeMutation), transaction.Script),
 	}
 }
 
@@ -117,6 +117,10 @@ func DecodeTransaction(message *seqkvv1.CommitRequest) (*txn.Transaction, error)
 	if err := checkExpiries(message); err != nil {
 		return nil, err
 	}
+	mutations, script, err := cutScript(message.Mutations)
+	if err != nil {
+		return nil, err
+	}
 	return &txn.Transaction{
 		ID:             id,
 		IdempotencyKey: message.IdempotencyKey,
@@ -126,7 +130,8 @@ func DecodeTransaction(message *seqkvv1.CommitRequest) (*txn.Transaction, error)
 		ReadKeys:       message.ReadKeys,
 		ReadRanges:     mapSlice(message.ReadRanges, decodeRange),
 		Conditions:     mapSlice(message.Conditions, decodeCondition),
-		Mutations:      mapSlice(message.Mutations, decodeMutation),
+		Mutations:      mapSlice(mutations, decodeMutation),
+		Script:         script,
 	}, nil
 }
 

@@ -116,6 +116,9 @@ func EncodeOutcome(outcome *txn.Outcome) *seqkvv1.Outcome {
 			}
 		}),
 	}
+	if script := outcome.Script; script != nil {
+		message.Script = &seqkvv1.ScriptOutcome{Result: script.Result, Keys: script.Keys}
+	}
 	if outcome.CommitTime != 0 {
 		message.CommitTime = timestamppb.New(time.UnixMicro(outcome.CommitTime))
 	}
@@ -157,6 +160,9 @@ func DecodeOutcome(message *seqkvv1.Outcome) (*txn.Outcome, error) {
 				Key: slices.Clip(failure.Key), Version: failure.Version, Number: failure.Number,
 			}
 		}),
+	}
+	if script := message.Script; script != nil {
+		outcome.Script = &txn.ScriptOutcome{Result: slices.Clip(script.Result), Keys: mapSlice(script.Keys, slices.Clip)}
 	}
 	if message.CommitTime != nil {
 		outcome.CommitTime = message.CommitTime.AsTime().UnixMicro()

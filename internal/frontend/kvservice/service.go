@@ -85,18 +85,26 @@ func DecodeProto(method frontend.Method, data []byte) (convert.Message, error) {
 	// A field takes at least two bytes.
 	elementCount := len(data) / 2
 	if elementCount > maxElements {
-		elementCount = countFields(data)
+		// The only nested lists are those of Mutation.script.
+		const mutationsField, scriptField = 7, 20
+		elementCount = countFields(data, mutationsField, scriptField)
 	}
 	return Decode(method, elementCount, func(request convert.Message) error { return request.UnmarshalVTUnsafe(data) })
 }
 
-// countFields counts the top-level fields of data. Requests have no nested lists.
-func countFields(data []byte) (count int) {
+// countFields counts the top-level fields of data, and those of the nested messages at the field numbers of path.
+func countFields(data []byte, path ...protowire.Number) (count int) {
 	for len(data) > 0 {
-		_, _, length := protowire.ConsumeField(data)
+		number, wireType, length := protowire.ConsumeField(data)
 		if length < 0 {
 			// The generated decoder skips some malformed fields, so assume the worst about the rest.
 			return count + len(data)/2
+		}
+		if len(path) > 0 && number == path[0] && wireType == protowire.BytesType {
+			_, _, tagLength := protowire.ConsumeTag(data)
+			nested, _ := protowire.ConsumeBytes(data[tagLength:])
+			// The field of a list element and its only field count as one.
+			count += max(countFields(nested, path[1:]...)-1, 0)
 		}
 		data, count = data[length:], count+1
 	}

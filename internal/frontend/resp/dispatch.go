@@ -3,30 +3,9 @@ package resp
 import (
 	"fmt"
 	"math"
-	"slices"
-	"strings"
-	"time"
+
+	"github.com/seqkv/seqkv/internal/rediscommand"
 )
-
-// maxKeywordBytes exceeds the longest name of a command, a statement or an option.
-const maxKeywordBytes = 24
-
-// keyword holds the upper-case form of an argument without an allocation.
-type keyword [maxKeywordBytes]byte
-
-// convertToUpper returns argument in upper case, or nothing if it is too long to be a keyword.
-func (k *keyword) convertToUpper(argument []byte) []byte {
-	if len(argument) > len(k) {
-		return nil
-	}
-	for index, letter := range argument {
-		if 'a' <= letter && letter <= 'z' {
-			letter -= 'a' - 'A'
-		}
-		k[index] = letter
-	}
-	return k[:len(argument)]
-}
 
 // commandSpec describes a command. The argument counts exclude its name, and so do the arguments
 // of its functions. It has parse, serve or serveNative.
@@ -44,39 +23,19 @@ type commandSpec struct {
 	isPublic, isTransactionControl bool
 }
 
+type keyword = rediscommand.Keyword
+
 const unlimited = math.MaxInt
 
 const asyncCommandName = "SEQKV.ASYNC"
 
-var commandSpecs = map[string]*commandSpec{
-	"GET":    {minArguments: 1, maxArguments: 1, parse: newKeysParser(operationGet)},
-	"MGET":   {minArguments: 1, maxArguments: unlimited, parse: newKeysParser(operationGetMany)},
-	"EXISTS": {minArguments: 1, maxArguments: unlimited, parse: newKeysParser(operationExists)},
-	"DEL":    {minArguments: 1, maxArguments: unlimited, parse: newKeysParser(operationDelete)},
-	"UNLINK": {minArguments: 1, maxArguments: unlimited, parse: newKeysParser(operationDelete)},
-	"SET":    {minArguments: 2, maxArguments: unlimited, parse: parseSet},
-	"SETNX":  {minArguments: 2, maxArguments: 2, parse: parseSetIfAbsent},
-	"MSET":   {minArguments: 2, maxArguments: unlimited, parse: parseSetMany},
-	"INCR":   {minArguments: 1, maxArguments: 1, parse: newIncrementParser(1)},
-	"DECR":   {minArguments: 1, maxArguments: 1, parse: newIncrementParser(-1)},
-	"INCRBY": {minArguments: 2, maxArguments: 2, parse: newIncrementParser(1)},
-	"DECRBY": {minArguments: 2, maxArguments: 2, parse: newIncrementParser(-1)},
-	"PING":   {maxArguments: 1, parse: parseEcho},
-	"ECHO":   {minArguments: 1, maxArguments: 1, parse: parseEcho},
-	"SCAN":   {minArguments: 1, maxArguments: unlimited, serve: (*connection).serveScan},
+var commandSpecs = addOperationSpecs(map[string]*commandSpec{
+	"SCAN": {minArguments: 1, maxArguments: unlimited, serve: (*connection).serveScan},
 
-	"DELIFEQ": {minArguments: 2, maxArguments: 2, parse: parseDeleteIfEqual},
+	"EVAL":    {minArguments: 2, maxArguments: unlimited, serve: (*connection).serveEval},
+	"EVALSHA": {minArguments: 2, maxArguments: unlimited, serve: (*connection).serveEvalByDigest},
+	"SCRIPT":  {minArguments: 1, maxArguments: unlimited, serve: (*connection).serveScript},
 
-	"SETEX":   {minArguments: 3, maxArguments: 3, parse: newSetWithTTLParser("setex", time.Second)},
-	"PSETEX":  {minArguments: 3, maxArguments: 3, parse: newSetWithTTLParser("psetex", time.Millisecond)},
-	"EXPIRE":  {minArguments: 2, maxArguments: unlimited, parse: newExpireParser("expire", time.Second)},
-	"PEXPIRE": {minArguments: 2, maxArguments: unlimited, parse: newExpireParser("pexpire", time.Millisecond)},
-	"PERSIST": {minArguments: 1, maxArguments: 1, parse: newKeysParser(operationExpire)},
-	"TTL":     {minArguments: 1, maxArguments: 1, parse: newGetTTLParser(time.Second)},
-	"PTTL":    {minArguments: 1, maxArguments: 1, parse: newGetTTLParser(time.Millisecond)},
-
-	"WATCH":   {minArguments: 1, maxArguments: unlimited, parse: newKeysParser(operationWatch)},
-	"UNWATCH": {parse: newKeysParser(operationUnwatch)},
 	"MULTI":   {serve: (*connection).serveMulti, isTransactionControl: true},
 	"EXEC":    {serve: (*connection).serveExec, isTransactionControl: true},
 	"DISCARD": {serve: (*connection).serveDiscard, isTransactionControl: true},
@@ -100,16 +59,13 @@ var commandSpecs = map[string]*commandSpec{
 
 	"SEQKV.CREATESNAPSHOT":  {serveNative: serveCreateSnapshot},
 	"SEQKV.RELEASESNAPSHOT": {minArguments: 1, maxArguments: 1, serveNative: serveReleaseSnapshot},
-}
+})
 
-// scriptCommands get errNoScripts. Lock libraries send them to release a lock.
-var scriptCommands = []string{"EVAL", "EVAL_RO", "EVALSHA", "EVALSHA_RO", "SCRIPT", "FCALL", "FCALL_RO", "FUNCTION"}
-
-const errNoScripts redisError = "ERR seqkv does not run scripts; release a lock with 'DELIFEQ key token', renew it " +
-	"with 'SET key token IFEQ token PX milliseconds', and use WATCH and MULTI for other logic"
-
-func newArgumentCountError(name string) error {
-	return redisError(fmt.Sprintf("ERR wrong number of arguments for '%s' command", strings.ToLower(name)))
+func addOperationSpecs(specs map[string]*commandSpec) map[string]*commandSpec {
+	for name, spec := range rediscommand.Specs {
+		specs[name] = &commandSpec{minArguments: spec.MinArguments, maxArguments: spec.MaxArguments, parse: spec.Parse}
+	}
+	return specs
 }
 
 // findCommand returns the spec of a command, if it has one, and the reason why it cannot run.
@@ -118,17 +74,14 @@ func findCommand(arguments [][]byte, limitErr error) (*commandSpec, error) {
 		return nil, limitErr
 	}
 	var name keyword
-	upperName := name.convertToUpper(arguments[0])
-	spec := commandSpecs[string(upperName)]
+	spec := commandSpecs[string(name.ConvertToUpper(arguments[0]))]
 	switch count := len(arguments) - 1; {
 	case limitErr != nil:
 		return spec, limitErr
-	case spec == nil && slices.Contains(scriptCommands, string(upperName)):
-		return nil, errNoScripts
 	case spec == nil:
 		return nil, redisError(fmt.Sprintf("ERR unknown command %.64q; seqkv supports a subset of Redis", arguments[0]))
 	case count < spec.minArguments || count > spec.maxArguments:
-		return spec, newArgumentCountError(string(arguments[0]))
+		return spec, rediscommand.NewArgumentCountError(string(arguments[0]))
 	}
 	return spec, nil
 }
@@ -136,7 +89,7 @@ func findCommand(arguments [][]byte, limitErr error) (*commandSpec, error) {
 // dispatch executes parsed, or adds it to the pipeline or to the open transaction.
 func (c *connection) dispatch(parsed *command) {
 	var name keyword
-	if len(parsed.arguments) > 1 && string(name.convertToUpper(parsed.arguments[0])) == asyncCommandName {
+	if len(parsed.arguments) > 1 && string(name.ConvertToUpper(parsed.arguments[0])) == asyncCommandName {
 		c.startAsync(parsed)
 		return
 	}

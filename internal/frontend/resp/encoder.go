@@ -7,19 +7,14 @@ import (
 	"strings"
 
 	"github.com/seqkv/seqkv/internal/budget"
+	"github.com/seqkv/seqkv/internal/rediscommand"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // redisError is an error reply whose text, including its first word, is that of Redis.
-type redisError string
+type redisError = rediscommand.Error
 
-func (e redisError) Error() string { return string(e) }
-
-const (
-	errSyntax     redisError = "ERR syntax error"
-	errNotInteger redisError = "ERR value is not an integer or out of range"
-	errNoAuth     redisError = "NOAUTH Authentication required."
-)
+const errNoAuth redisError = "NOAUTH Authentication required."
 
 // redisErrorCodes has the first words that stock clients expect in place of seqkv's reasons.
 var redisErrorCodes = map[string]string{

@@ -114,9 +114,6 @@ func TestOnlyTheOwnerRenewsAndReleasesALock(t *testing.T) {
 	group.Wait()
 	client := connect(t, address)
 	require.Equal(t, fmt.Sprint("$", clientCount*roundCount), client.call("GET n"))
-	for _, command := range []string{"EVAL return 0", "evalsha 00 0", "SCRIPT LOAD return", "FCALL f 0"} {
-		require.Regexp(t, "^-ERR seqkv does not run scripts; .*DELIFEQ", client.call(command))
-	}
 }
 
 // readCounter counts reads. With refusesExpiringAdds, it is a node below cluster version 5.

@@ -40,7 +40,7 @@ func parseWatchRequest(arguments [][]byte) (request txn.WatchRequest, err error)
 	for len(parser.arguments) > 0 && parser.err == nil {
 		var name keyword
 		parser.name, parser.arguments = parser.arguments[0], parser.arguments[1:]
-		switch string(name.convertToUpper(parser.name)) {
+		switch string(name.ConvertToUpper(parser.name)) {
 		case "PREFIX":
 			request.Prefix = parser.takeBytes()
 		case "RANGE":

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/seqkv/seqkv/internal/buildinfo"
+	"github.com/seqkv/seqkv/internal/rediscommand"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -70,7 +71,7 @@ func (c *connection) serveHello(arguments [][]byte) error {
 		case option == "SETNAME" && len(arguments) > 1:
 			err, arguments = c.setName(arguments[1]), arguments[2:]
 		default:
-			err = errSyntax
+			err = rediscommand.ErrSyntax
 		}
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/rediscommand"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -42,7 +43,7 @@ func (c *connection) failTransaction(refused *command) {
 func (c *connection) queueOperation(o operation, byteCount int) error {
 	m := &c.multi
 	switch {
-	case o.kind == operationWatch:
+	case o.Kind == rediscommand.KindWatch:
 		return errWatchInsideMulti
 	case m.isFailed:
 	case len(m.operations) == txn.MaxOperations:
@@ -111,8 +112,8 @@ func (c *connection) serveExec([][]byte) error {
 // durable already.
 func (c *connection) serveWaitForSync(arguments [][]byte) error {
 	for _, argument := range arguments {
-		if number, isValid := parseRedisInteger(argument); !isValid || number < 0 {
-			return errNotInteger
+		if number, isValid := rediscommand.ParseInteger(argument); !isValid || number < 0 {
+			return rediscommand.ErrNotInteger
 		}
 	}
 	if err := c.resolveEarlierCommit(); err != nil {

@@ -25,6 +25,8 @@ func (e *encoder) writeID(id txn.ID) {
 // writeOutcomeUnlessError returns err if it is set. Otherwise it writes outcome, which may be nil, as
 //
 //	[status, id, version, commit time, [[index, number]...], conflict or null, [failure...]]
+//
+// The result of a script, if there is one, is a further element.
 func (e *encoder) writeOutcomeUnlessError(outcome *txn.Outcome, err error) error {
 	if err != nil {
 		return err
@@ -33,7 +35,11 @@ func (e *encoder) writeOutcomeUnlessError(outcome *txn.Outcome, err error) error
 		e.writeNull('*')
 		return nil
 	}
-	e.writeArrayHeader(7)
+	elementCount := 7
+	if outcome.Script != nil {
+		elementCount++
+	}
+	e.writeArrayHeader(elementCount)
 	e.writeString(strings.TrimPrefix(outcome.Status.String(), "STATUS_"))
 	e.writeID(outcome.ID)
 	e.writeVersion(outcome.Version)
@@ -53,6 +59,9 @@ func (e *encoder) writeOutcomeUnlessError(outcome *txn.Outcome, err error) error
 		e.writeBulk(failure.Key)
 		e.writeVersion(failure.Version)
 		e.writeInteger(failure.Number)
+	}
+	if outcome.Script != nil {
+		e.writeBulk(outcome.Script.Result)
 	}
 	return nil
 }

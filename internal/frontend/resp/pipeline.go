@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/budget"
+	"github.com/seqkv/seqkv/internal/rediscommand"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -39,13 +40,13 @@ func (c *connection) addOperation(spec *commandSpec, parsed *command) error {
 	if c.multi.isOpen {
 		return c.queueOperation(o, byteCount)
 	}
-	p, isWatch := &c.pipeline, o.kind == operationWatch || o.kind == operationUnwatch
+	p, isWatch := &c.pipeline, o.Kind == rediscommand.KindWatch || o.Kind == rediscommand.KindUnwatch
 	// WATCH takes the versions of a snapshot, so it cannot share a transaction with writes.
-	if isWatch && p.hasWrite || o.kind.canWrite() && p.hasWatch || p.keyCount+len(o.keys) > maxPipelineKeys {
+	if isWatch && p.hasWrite || o.Kind.CanWrite() && p.hasWatch || p.keyCount+len(o.Keys) > maxPipelineKeys {
 		c.executePipeline()
 	}
-	p.operations, p.keyCount = append(p.operations, o), p.keyCount+max(1, len(o.keys))
-	p.hasWrite, p.hasWatch = p.hasWrite || o.kind.canWrite(), p.hasWatch || isWatch
+	p.operations, p.keyCount = append(p.operations, o), p.keyCount+max(1, len(o.Keys))
+	p.hasWrite, p.hasWatch = p.hasWrite || o.Kind.CanWrite(), p.hasWatch || isWatch
 	if p.charge.Add(byteCount) != nil {
 		c.executePipeline()
 	}
@@ -80,12 +81,12 @@ func (c *connection) executeMerged(operations []operation) {
 		c.executeMerged(operations[len(operations)/2:])
 	default:
 		for _, o := range operations {
-			if len(o.keys) == 0 {
+			if len(o.Keys) == 0 {
 				// It needs no store, so it cannot fail.
 				c.executeMerged([]operation{o})
 				continue
 			}
-			c.watches.isInvalid = c.watches.isInvalid || o.kind == operationWatch
+			c.watches.isInvalid = c.watches.isInvalid || o.Kind == rediscommand.KindWatch
 			c.replies.writeRedisError(err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/seqkv/seqkv/internal/rediscommand"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -66,22 +67,22 @@ func parseScanOptions(arguments [][]byte) (scanOptions, error) {
 			}
 			options.pattern = value
 		case "COUNT":
-			count, isValid := parseRedisInteger(value)
+			count, isValid := rediscommand.ParseInteger(value)
 			if !isValid {
-				return options, errNotInteger
+				return options, rediscommand.ErrNotInteger
 			}
 			if count < 1 {
-				return options, errSyntax
+				return options, rediscommand.ErrSyntax
 			}
 			options.rowLimit = int(min(count, txn.MaxScanRows))
 		case "TYPE":
 			options.excludesStrings = !bytes.EqualFold(value, []byte("string"))
 		default:
-			return options, errSyntax
+			return options, rediscommand.ErrSyntax
 		}
 	}
 	if len(arguments) > 0 {
-		return options, errSyntax
+		return options, rediscommand.ErrSyntax
 	}
 	return options, nil
 }

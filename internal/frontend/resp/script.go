@@ -1,33 +1,23 @@
 package resp
 
 import (
-	"bytes"
-	"strconv"
-
 	"github.com/seqkv/seqkv/internal/budget"
+	"github.com/seqkv/seqkv/internal/rediscommand"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
 var errReplyTooLarge = txn.ErrInvalidArgument.Withf("reply exceeds the limit of %d bytes of values", txn.MaxReadBytes)
 
-// dependency is how much of the stored state of a key can affect a script.
-type dependency uint8
-
-const (
-	dependsOnNothing dependency = iota
-	dependsOnExistence
-	dependsOnValue
-)
+type operation = rediscommand.Operation
 
 // keyState is what a script knows about one key.
 type keyState struct {
-	dependency dependency
+	dependency rediscommand.Dependency
 	// isOverwritten and isIncremented are used while planning.
 	isOverwritten, isIncremented bool
-	// isKnown is set if exists and value are valid at the current operation.
-	isKnown, exists bool
-	value           []byte
-	expiry          expiry
+	// isKnown is set if State is valid at the current operation.
+	isKnown bool
+	rediscommand.State
 	// lastAddIndex is the index in script.mutations of the last add to the key, if it has one.
 	lastAddIndex int
 }
@@ -62,54 +52,35 @@ func (s *script) getState(key []byte) *keyState {
 	return &s.states[index]
 }
 
-// getDependency returns how the reply and the effect of o depend on the state of one of its keys.
-func (o *operation) getDependency(state *keyState) dependency {
-	switch {
-	case state.isIncremented && o.isUnconditionalExpire():
-		// The key exists after the add, which can also set the TTL.
-		return dependsOnNothing
-	case o.kind == operationGet || o.kind == operationGetMany || o.kind == operationWatch || o.returnsOldValue,
-		o.kind == operationGetTTL || o.kind == operationExpire || o.keepsTTL || o.requiresEqual:
-		return dependsOnValue
-	case o.kind == operationExists || o.kind == operationDelete || o.requiresAbsent || o.requiresExists:
-		return dependsOnExistence
-	default:
-		return dependsOnNothing
-	}
-}
-
-// matchesValue reports whether state meets the IFEQ condition of o, if it has one.
-func (o *operation) matchesValue(state *keyState) bool {
-	return !o.requiresEqual || state.exists && bytes.Equal(state.value, o.expectedValue)
-}
-
 // planReads returns the keys that the script must read. With readsIncrements, they include every
 // incremented key.
 func (s *script) planReads(readsIncrements bool) (readKeys [][]byte) {
 	keyCount := 0
 	for index := range s.operations {
-		keyCount += len(s.operations[index].keys)
+		keyCount += len(s.operations[index].Keys)
 	}
 	keyCount = min(keyCount, txn.MaxOperations)
 	s.stateIndexes = make(map[string]int, keyCount)
 	s.states, s.keys = make([]keyState, 0, keyCount), make([][]byte, 0, keyCount)
 	for index := range s.operations {
 		o := &s.operations[index]
-		overwrites := o.kind.canWrite() && o.kind != operationIncrement && o.kind != operationExpire &&
-			!o.requiresAbsent && !o.requiresExists && !o.requiresEqual
-		for _, key := range o.keys {
+		for _, key := range o.Keys {
 			if state := s.getState(key); !state.isOverwritten {
-				state.dependency, state.isOverwritten = max(state.dependency, o.getDependency(state)), overwrites
-				state.isIncremented = state.isIncremented || o.kind == operationIncrement
+				// The key exists after an add, which can also set the TTL.
+				if !state.isIncremented || !o.IsUnconditionalExpire() {
+					state.dependency = max(state.dependency, o.GetDependency())
+				}
+				state.isOverwritten = o.Overwrites()
+				state.isIncremented = state.isIncremented || o.Kind == rediscommand.KindIncrement
 			}
 		}
 	}
 	for index := range s.states {
 		state := &s.states[index]
-		if state.isIncremented && (readsIncrements || state.dependency != dependsOnNothing) {
-			state.dependency = dependsOnValue
+		if state.isIncremented && (readsIncrements || state.dependency != rediscommand.DependsOnNothing) {
+			state.dependency = rediscommand.DependsOnValue
 		}
-		if state.dependency != dependsOnNothing {
+		if state.dependency != rediscommand.DependsOnNothing {
 			if readKeys == nil {
 				readKeys = make([][]byte, 0, len(s.states)-index)
 			}
@@ -127,8 +98,8 @@ func (s *script) evaluate() error {
 		}
 		for _, item := range s.snapshot.Entries {
 			state := s.getState(item.Key)
-			state.isKnown, state.exists, state.value = true, item.Exists, item.Value
-			state.expiry.expireTime = item.ExpireTime
+			state.isKnown, state.Exists, state.Value = true, item.Exists, item.Value
+			state.Expiry.ExpireTime = item.ExpireTime
 		}
 	}
 	for index := range s.operations {
@@ -144,122 +115,65 @@ func (s *script) evaluate() error {
 }
 
 func (s *script) evaluateOperation(o *operation) {
-	switch o.kind {
-	case operationError:
-		s.replies.writeRedisError(o.err)
-	case operationEcho:
-		if len(o.values) == 0 {
-			s.replies.writeStatus("PONG")
-		} else {
-			s.replies.writeBulk(o.values[0])
-		}
-	case operationWatch, operationUnwatch:
-		s.replies.writeStatus("OK")
-	case operationGet:
-		s.writeValue(o.keys[0])
-	case operationGetMany:
-		s.replies.writeArrayHeader(len(o.keys))
-		for _, key := range o.keys {
-			s.writeValue(key)
-		}
-	case operationExists, operationDelete:
-		var count int64
-		for _, key := range o.keys {
-			if state := s.getState(key); state.exists && o.matchesValue(state) {
-				count++
-				if o.kind == operationDelete {
-					s.deleteKey(key)
-				}
-			}
-		}
-		s.replies.writeInteger(count)
-	case operationSet:
-		s.evaluateSet(o)
-	case operationSetMany:
-		for index, key := range o.keys {
-			s.putValue(key, o.values[index], expiry{})
-		}
-		s.replies.writeStatus("OK")
-	case operationIncrement:
-		s.evaluateIncrement(o)
-	case operationGetTTL:
-		s.evaluateGetTTL(o)
-	case operationExpire:
-		s.evaluateExpire(o)
-	}
-}
-
-func (s *script) writeValue(key []byte) {
-	state := s.getState(key)
-	s.valueBytes += len(state.value)
-	if s.valueBytes > txn.MaxReadBytes {
-		s.err = errReplyTooLarge
-	} else if s.err == nil {
-		s.err = s.charge.Add(len(state.value))
-	}
-	if s.err == nil {
-		s.replies.writeOptionalBulk(state.value, state.exists)
-	}
-}
-
-func (s *script) deleteKey(key []byte) {
-	state := s.getState(key)
-	state.exists, state.value, state.expiry = false, nil, expiry{}
-	s.mutations = append(s.mutations, txn.Mutation{Kind: txn.MutationDelete, Key: key})
-}
-
-func (s *script) putValue(key, value []byte, deadline expiry) {
-	state := s.getState(key)
-	state.isKnown, state.exists, state.value, state.expiry = true, true, value, deadline
-	if s.mutations == nil {
-		s.mutations = make([]txn.Mutation, 0, len(s.states))
-	}
-	s.mutations = append(s.mutations, txn.Mutation{
-		Kind: txn.MutationPut, Key: key, Value: value, TTL: deadline.ttl, ExpireTime: deadline.expireTime,
-	})
-}
-
-func (s *script) evaluateSet(o *operation) {
-	state := s.getState(o.keys[0])
-	isSkipped := o.requiresAbsent && state.exists || o.requiresExists && !state.exists || !o.matchesValue(state)
 	switch {
-	case o.returnsOldValue:
-		s.writeValue(o.keys[0])
-	case o.returnsCount && isSkipped:
-		s.replies.writeInteger(0)
-	case o.returnsCount:
+	case o.Kind == rediscommand.KindIncrement:
+		s.evaluateIncrement(o)
+	case o.Kind == rediscommand.KindExpire && !s.getState(o.Keys[0]).isKnown:
+		// The plan reads every key but one that was incremented before.
+		add := &s.mutations[s.getState(o.Keys[0]).lastAddIndex]
+		*add = txn.NewExpiringAdd(add.Key, add.Delta, o.TTL)
 		s.replies.writeInteger(1)
-	case isSkipped:
-		s.replies.writeNull('$')
 	default:
-		s.replies.writeStatus("OK")
-	}
-	deadline := expiry{ttl: o.ttl}
-	if o.keepsTTL {
-		deadline = state.expiry
-	}
-	if !isSkipped {
-		s.putValue(o.keys[0], o.values[0], deadline)
+		o.Evaluate(s)
 	}
 }
 
 func (s *script) evaluateIncrement(o *operation) {
-	add := txn.Mutation{Kind: txn.MutationAdd, Key: o.keys[0], Delta: o.delta}
-	state := s.getState(add.Key)
+	state := s.getState(o.Keys[0])
 	if state.isKnown {
-		switch number, reason := add.EvaluateAdd(state.value, state.exists); reason {
-		case txn.FailureNone:
-			state.exists, state.value = true, strconv.AppendInt(nil, number, 10)
-		case txn.FailureOverflow:
-			s.replies.writeRedisError(redisError("ERR increment or decrement would overflow"))
-			return
-		default:
-			s.replies.writeRedisError(errNotInteger)
+		if _, err := o.Increment(&state.State); err != nil {
+			s.replies.writeRedisError(err)
 			return
 		}
 	}
 	state.lastAddIndex = len(s.mutations)
-	s.mutations, s.addOffsets = append(s.mutations, add), append(s.addOffsets, len(s.replies.data))
+	s.mutations = append(s.mutations, txn.Mutation{Kind: txn.MutationAdd, Key: o.Keys[0], Delta: o.Delta})
+	s.addOffsets = append(s.addOffsets, len(s.replies.data))
+}
+
+// These methods implement rediscommand.Target.
+
+func (s *script) GetState(key []byte) rediscommand.State { return s.getState(key).State }
+func (s *script) GetExpiryClock() int64                  { return s.snapshot.GetExpiryClock() }
+func (s *script) WriteStatus(status string)              { s.replies.writeStatus(status) }
+func (s *script) WriteInteger(number int64)              { s.replies.writeInteger(number) }
+func (s *script) WriteArrayHeader(count int)             { s.replies.writeArrayHeader(count) }
+func (s *script) WriteError(err error)                   { s.replies.writeRedisError(err) }
+
+func (s *script) WriteValue(state rediscommand.State) {
+	s.valueBytes += len(state.Value)
+	if s.valueBytes > txn.MaxReadBytes {
+		s.err = errReplyTooLarge
+	} else if s.err == nil {
+		s.err = s.charge.Add(len(state.Value))
+	}
+	if s.err == nil {
+		s.replies.writeOptionalBulk(state.Value, state.Exists)
+	}
+}
+
+func (s *script) SetState(key []byte, written rediscommand.State) {
+	state := s.getState(key)
+	state.isKnown, state.State = true, written
+	mutation := txn.Mutation{Kind: txn.MutationDelete, Key: key}
+	if written.Exists {
+		mutation.Kind, mutation.Value = txn.MutationPut, written.Value
+		mutation.TTL, mutation.ExpireTime = written.Expiry.TTL, written.Expiry.ExpireTime
+	}
+	if s.mutations == nil {
+		s.mutations = make([]txn.Mutation, 0, len(s.states))
+	}
+	s.mutations = append(s.mutations, mutation)
 }
 
 // addChecks makes transaction fail unless the snapshot still has what the script depended on. A
@@ -272,11 +186,11 @@ func (s *script) addChecks(transaction *txn.Transaction) {
 	for _, item := range s.snapshot.Entries {
 		condition := txn.Condition{Key: item.Key}
 		switch dependency := s.getState(item.Key).dependency; {
-		case dependency == dependsOnValue && ownsReadVersion:
+		case dependency == rediscommand.DependsOnValue && ownsReadVersion:
 			transaction.ReadVersion, transaction.HasReadVersion = s.snapshot.ReadVersion, true
 			transaction.ReadKeys = append(transaction.ReadKeys, item.Key)
 			continue
-		case dependency == dependsOnValue:
+		case dependency == rediscommand.DependsOnValue:
 			condition.Kind, condition.Version = txn.ConditionVersion, item.Version
 		case item.Exists:
 			condition.Kind = txn.ConditionExists

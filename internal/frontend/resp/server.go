@@ -40,6 +40,7 @@ type Server struct {
 	inputPacer      *rate.Limiter
 	workers         workerpool.Pool
 	cursors         cursorTable
+	sources         sourceCache
 	connectionCount atomic.Int64
 	// conns has each open net.Conn as a key.
 	conns      sync.Map

@@ -52,6 +52,18 @@ func (p *statementParser) takeUnsigned() uint64 {
 	return uint64(number)
 }
 
+// takeList consumes a count and that many arguments.
+func (p *statementParser) takeList() [][]byte {
+	count := p.takeUnsigned()
+	if count > uint64(len(p.arguments)) {
+		p.fail("%q has too few arguments", p.name)
+		return nil
+	}
+	list := p.arguments[:count:count]
+	p.arguments = p.arguments[count:]
+	return list
+}
+
 // getLastMutation returns the mutation that an option modifies.
 func (p *statementParser) getLastMutation(transaction *txn.Transaction, kind txn.MutationKind) *txn.Mutation {
 	if count := len(transaction.Mutations); count > 0 && transaction.Mutations[count-1].Kind == kind {
@@ -74,7 +86,7 @@ func (p *statementParser) parseStatements(transaction *txn.Transaction, scan *tx
 	for len(p.arguments) > 0 {
 		var upperName keyword
 		p.name = p.takeBytes()
-		switch name := upperName.convertToUpper(p.name); string(name) {
+		switch name := upperName.ConvertToUpper(p.name); string(name) {
 		case "READ-KEY":
 			if transaction.ReadKeys == nil {
 				transaction.ReadKeys = make([][]byte, 0, p.estimateCount(2))
@@ -116,6 +128,9 @@ func (p *statementParser) parseStatements(transaction *txn.Transaction, scan *tx
 			addMutation(txn.Mutation{Kind: txn.MutationDeleteRange, Key: p.takeBytes(), End: p.takeBytes()})
 		case "ADD":
 			addMutation(txn.Mutation{Kind: txn.MutationAdd, Key: p.takeBytes(), Delta: p.takeInteger()})
+		case "SCRIPT":
+			p.checkFirstUse(transaction.Script != nil)
+			transaction.Script = &txn.Script{Source: string(p.takeBytes()), Keys: p.takeList(), Arguments: p.takeList()}
 		case "MIN":
 			add := p.getLastMutation(transaction, txn.MutationAdd)
 			add.Min, add.HasMin = p.takeInteger(), true

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/seqkv/seqkv/internal/budget"
+	"github.com/seqkv/seqkv/internal/rediscommand"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -34,14 +35,14 @@ func (w *watchSet) reset() {
 // applyOperations applies the WATCH and UNWATCH commands of a script that has run.
 func (w *watchSet) applyOperations(s *script) {
 	for index := range s.operations {
-		switch o := &s.operations[index]; o.kind {
-		case operationUnwatch:
+		switch o := &s.operations[index]; o.Kind {
+		case rediscommand.KindUnwatch:
 			w.reset()
-		case operationWatch:
+		case rediscommand.KindWatch:
 			if w.keys == nil {
-				w.keys = make(map[string]watchedKey, len(o.keys))
+				w.keys = make(map[string]watchedKey, len(o.Keys))
 			}
-			for _, key := range o.keys {
+			for _, key := range o.Keys {
 				// A script with WATCH has no writes, so it has read all its keys.
 				version := s.snapshot.Entries[s.stateIndexes[string(key)]].Version
 				w.addKey(key, watchedKey{version: version, readVersion: s.snapshot.ReadVersion})

@@ -86,6 +86,7 @@ func countEntries(b *resolver.Batch) {
 	for status, count := range b.Counts {
 		entriesByStatus[status].Add(float64(count))
 	}
+	countScripts(&b.ScriptCounts)
 	if len(b.ExpiredKeys) > 0 {
 		expiredKeys.Add(float64(len(b.ExpiredKeys)))
 	}

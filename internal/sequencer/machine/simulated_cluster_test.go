@@ -61,14 +61,14 @@ type simulation struct {
 	clockOffset   time.Duration
 	lastClockJump time.Duration
 
-	hasDeadlines   bool
-	config         machine.Config
-	nodes          []*node
-	lastOrigin     uint64
-	arbiter        lease.Arbiter
-	store          *sequencertest.Store
-	partitionCount int
-	streams        []*stream
+	hasDeadlines, hasScripts bool
+	config                   machine.Config
+	nodes                    []*node
+	lastOrigin               uint64
+	arbiter                  lease.Arbiter
+	store                    *sequencertest.Store
+	partitionCount           int
+	streams                  []*stream
 	// sendTimes[i] is when the sequencer sent batch i+1.
 	sendTimes []time.Duration
 
@@ -153,7 +153,7 @@ func (s *simulation) findHolder() *node {
 // startLoad enqueues bursts of entries until end.
 func (s *simulation) startLoad(end time.Duration) {
 	generator := sequencertest.NewGenerator(s.random, s.store)
-	generator.HasDeadlines = s.hasDeadlines
+	generator.HasDeadlines, generator.HasScripts = s.hasDeadlines, s.hasScripts
 	s.repeat(60*time.Millisecond, end, func() {
 		for range 1 + s.random.IntN(5) {
 			s.schedule(max(s.now, s.storePausedUntil)+s.drawDuration(4*s.maxDelay), func() {

@@ -56,6 +56,10 @@ func runWithFaults(seed uint64, hasDeadlines bool) (*simulation, error) {
 	s := newSimulation(seed)
 	s.hasDeadlines = hasDeadlines
 	s.store.State.ClusterVersion = wire.MinVersion + uint32(seed%2)
+	return s, s.runFaults()
+}
+
+func (s *simulation) runFaults() error {
 	s.faultPercent = s.random.IntN(4)
 	s.repeat(2*time.Second, faultDuration, s.injectFault)
 	s.startLoad(faultDuration)
@@ -75,7 +79,7 @@ func runWithFaults(seed uint64, hasDeadlines bool) (*simulation, error) {
 		s.fail(fmt.Errorf("%d keys exist %s after their deadline", count, plannedStallLimit))
 	}
 	s.close()
-	return s, s.err
+	return s.err
 }
 
 // Under pauses, partitions, crashes, lost and repeated messages and clock jumps, each applied batch
@@ -99,6 +103,19 @@ func TestSimulationWithFaultsAndDeadlines(t *testing.T) {
 	sequencertest.RunSeeds(t, 100, expectedCases, func(seed uint64) (map[string]int, error) {
 		s, err := runWithFaults(seed, true)
 		return s.store.Coverage, err
+	})
+}
+
+// Under the same faults each script runs once, on the values of serial execution.
+func TestSimulationWithFaultsAndScripts(t *testing.T) {
+	expectedCases := []string{
+		fmt.Sprint("failure ", int(txn.FailureScriptRejected)), "deferred", "fenced batch", "warm takeover", "cold takeover",
+	}
+	sequencertest.RunSeeds(t, 30, expectedCases, func(seed uint64) (map[string]int, error) {
+		s := newSimulation(seed)
+		s.hasDeadlines, s.hasScripts, s.store.AllowsAbortAfterDeferral = seed%2 == 0, true, true
+		s.store.State.ClusterVersion = wire.ClusterVersion6
+		return s.store.Coverage, s.runFaults()
 	})
 }
 

@@ -25,13 +25,15 @@ type Batch struct {
 	// BulkLoad makes a batch without entries the next step of that load.
 	BulkLoad *pb.BulkLoad
 
+	batchScripts
+
 	maxEntries, maxBytes int
 	items                []*item
 	size                 int
 	// finishedSegments has the segments whose last entry is in this batch. Earlier batches are
 	// released first, so this one releases them.
 	finishedSegments []*Segment
-	// operands has, per item, the idempotency key, the conditions and then the adds. With
+	// operands has, per item, the idempotency key, the conditions, the adds and then the keys of the script. With
 	// HasExpiryChecks, the other keys of all items follow.
 	operands    []operand
 	rangeChecks []rangeCheck
@@ -76,7 +78,7 @@ func (b *Batch) reset() {
 		maxEntries: b.maxEntries, maxBytes: b.maxBytes, earlierOutcomes: b.earlierOutcomes,
 		items: b.items[:0], finishedSegments: b.finishedSegments[:0], operands: b.operands[:0],
 		fetchedOperands: b.fetchedOperands[:0], records: b.records[:0], Verdicts: b.Verdicts[:0],
-		winners: b.winners[:0], outcomes: b.outcomes[:0],
+		winners: b.winners[:0], outcomes: b.outcomes[:0], batchScripts: b.batchScripts.reset(),
 	}
 }
 
@@ -124,6 +126,9 @@ func (b *Batch) addOperands(it *item) {
 		if mutation := &t.Mutations[index]; mutation.Kind == txn.MutationAdd {
 			b.addOperand(it, operand{key: mutation.Key, hash: hashes[index], isAdd: true, isCacheable: true})
 		}
+	}
+	if t.Script != nil {
+		b.addScriptOperands(it)
 	}
 }
 

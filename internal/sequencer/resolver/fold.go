@@ -53,7 +53,8 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 		outcome.Status = txn.StatusConditionFailed
 		return
 	}
-	if r.refuseReservedWrite(t) {
+	scriptWrites, canCommit := r.runScript(b, it)
+	if !canCommit || r.refuseReservedWrite(t) {
 		return
 	}
 	if r.reservations.IsDeferralOverdue(r.reservation, r.attempt, r.now) {
@@ -67,6 +68,9 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 	outcome.Status = txn.StatusCommitted
 	r.write.AddExpiries = append(r.write.AddExpiries, r.addExpiries...)
 	r.window.commit(it, outcome.AddResults, r.write, &r.addExpiries)
+	if t.Script != nil {
+		r.commitScript(b, it, scriptWrites)
+	}
 	if it.hasExpiry {
 		r.trackDeadlines(t)
 	}

@@ -40,6 +40,8 @@ type operand struct {
 	isFetched, isAdd bool
 	isCacheable      bool
 	isIdempotencyKey bool
+	// isReadInFull says that value is the summary of a full value that the batch has read.
+	isScriptKey, isReadInFull bool
 }
 
 // Prepare ends the addition of entries to b and queues it for Resolve. It returns the first PlanPrefetch.
@@ -86,6 +88,7 @@ func (r *Resolver) PlanPrefetch(b *Batch) []*pb.ReadRequest {
 	b.requests, b.fetchedOperands, b.isSampleRound = nil, b.fetchedOperands[:0], false
 	clear(r.operandByHash)
 	b.planOutcomeRead()
+	r.planScriptReads(b)
 	r.planValueReads(b, false)
 	b.planFullValueRead()
 	b.planRangeChecks()
@@ -155,7 +158,7 @@ func (r *Resolver) rememberFirstEnqueue(it *item) int64 {
 func (r *Resolver) hasValue(o *operand) bool { return o.isLoaded && o.asOf >= r.window.floor }
 
 func (r *Resolver) needsRead(b *Batch, o *operand) bool {
-	return !o.owner.isAborted && (!r.hasValue(&b.operands[o.source]) || b.needsFullValue(o))
+	return !o.owner.isAborted && (!r.hasValue(&b.operands[o.source]) || b.needsFullValue(o) || b.needsScriptValue(o))
 }
 
 // planValueReads appends the reads of the missing operands of either the large entries or the others.
@@ -267,6 +270,8 @@ func (r *Resolver) Supply(b *Batch, results []*pb.ReadResult) (err error) {
 		switch {
 		case resultErr != nil && len(request.OutcomeIds) > 0:
 			r.abandonOutcomeRead(b)
+		case exceedsScriptRequest(request, result):
+			b.scriptValues.exceedsRequests, resultErr = true, nil
 		case resultErr != nil:
 		case request.Scan != nil:
 			b.supplyRangeCheck(&b.rangeChecks[checkIndex], result)
@@ -290,7 +295,7 @@ func (r *Resolver) supplyValues(b *Batch, operandIndexes []int, result *pb.ReadR
 	reader := txn.NewReader(result.Values)
 	for _, operandIndex := range operandIndexes {
 		version, summary, expireTime := store.UnpackValue(store.ReadValue(&reader))
-		class := classUnknown
+		class, fullValue := classUnknown, summary
 		if !isSummarized {
 			class, summary = classifyValue(summary), txn.AppendValueSummary(nil, summary)
 		}
@@ -300,7 +305,10 @@ func (r *Resolver) supplyValues(b *Batch, operandIndexes []int, result *pb.ReadR
 		o := &b.operands[operandIndex]
 		o.value, o.asOf, o.class = newValue(version, summary), result.Version, class
 		o.value.expireTime, o.isLoaded = expireTime, true
-		o.isFetched = true
+		o.isFetched, o.isReadInFull = true, false
+		if !isSummarized && o.isScriptKey {
+			r.supplyScriptValue(b, o, fullValue)
+		}
 	}
 	return nil
 }

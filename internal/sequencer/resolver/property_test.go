@@ -255,7 +255,7 @@ func (r *propertyRun) failOver() {
 	clear(r.unanswered)
 }
 
-func runProperty(seed uint64, hasDeadlines, hasTimeouts bool) (map[string]int, error) {
+func runProperty(seed uint64, hasDeadlines, hasTimeouts, hasScripts bool) (map[string]int, error) {
 	random := sequencertest.NewRandom(seed)
 	isWindowSmall := seed%3 == 0
 	r := &propertyRun{
@@ -276,7 +276,7 @@ func runProperty(seed uint64, hasDeadlines, hasTimeouts bool) (map[string]int, e
 	r.holder, r.standby = resolver.New(r.limits, r.store.State, seed), resolver.New(r.limits, r.store.State, seed+1)
 	defer func() { r.holder.Close(); r.standby.Close() }()
 	steps := []func() error{r.prepare, r.prefetch, r.prefetch, r.prefetch, r.resolve, r.commit, r.acknowledge}
-	r.generator.HasDeadlines = hasDeadlines
+	r.generator.HasDeadlines, r.generator.HasScripts, r.store.AllowsAbortAfterDeferral = hasDeadlines, hasScripts, hasScripts
 	if hasDeadlines {
 		steps = append(steps, slices.Repeat([]func() error{r.loadDeadlines}, random.IntN(8))...)
 	}
@@ -317,7 +317,7 @@ func TestPipelineEqualsSerialExecution(t *testing.T) {
 		expectedCases = append(expectedCases, fmt.Sprintf("failure %d", reason))
 	}
 	sequencertest.RunSeeds(t, 200, expectedCases, func(seed uint64) (map[string]int, error) {
-		return runProperty(seed, false, false)
+		return runProperty(seed, false, false, false)
 	})
 }
 
@@ -328,7 +328,7 @@ func TestPipelineEqualsSerialExecutionWithDeadlines(t *testing.T) {
 		"expired key", "add keeps deadline", "outcome during expiry backlog", "range checked for expired keys",
 	}
 	sequencertest.RunSeeds(t, 600, expectedCases, func(seed uint64) (map[string]int, error) {
-		return runProperty(seed, true, false)
+		return runProperty(seed, true, false, false)
 	})
 }
 
@@ -336,6 +336,18 @@ func TestPipelineEqualsSerialExecutionWithDeadlines(t *testing.T) {
 func TestPipelineEqualsSerialExecutionWithPrefetchTimeouts(t *testing.T) {
 	expectedCases := []string{"aborted after prefetch timeout", "outcome during expiry backlog"}
 	sequencertest.RunSeeds(t, 150, expectedCases, func(seed uint64) (map[string]int, error) {
-		return runProperty(seed, seed%2 == 0, true)
+		return runProperty(seed, seed%2 == 0, true, false)
+	})
+}
+
+// A script sees the values of one-at-a-time execution, whether they come from a prefetch, from earlier scripts or
+// from the replay of a standby.
+func TestPipelineEqualsSerialExecutionWithScripts(t *testing.T) {
+	expectedCases := []string{
+		fmt.Sprint("failure ", int(txn.FailureScriptRejected)), fmt.Sprint("failure ", int(txn.FailureScriptError)),
+		"deferred", "expired key", "outcome during expiry backlog", "full value prefetch",
+	}
+	sequencertest.RunSeeds(t, 120, expectedCases, func(seed uint64) (map[string]int, error) {
+		return runProperty(seed, seed%2 == 0, seed%7 == 0, true)
 	})
 }

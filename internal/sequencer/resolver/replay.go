@@ -41,7 +41,7 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 		for _, keyRange := range it.transaction.ReadRanges {
 			r.window.prefixes.observeRange(keyRange, r.window.end, r.window.end)
 		}
-		status, detail := store.ReadResult(&results)
+		status, detail, scriptWrites := store.ReadScriptResult(&results)
 		if status == store.StatusSkipped {
 			r.rememberSkip(it, now)
 		}
@@ -50,6 +50,9 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 		}
 		if !r.readAddResults(&it.transaction, detail) {
 			return txn.ErrMalformed.Withf("add results of transaction %s do not match its mutations", it.transaction.ID)
+		}
+		if err := r.replayScript(b, it, scriptWrites); err != nil {
+			return err
 		}
 		r.window.commit(it, r.outcome.AddResults, write, &addExpiries)
 	}
@@ -68,7 +71,7 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 
 // readAddResults decodes detail into r.outcome and reports whether it matches the adds of t.
 func (r *Resolver) readAddResults(t *txn.Transaction, detail []byte) bool {
-	reader := txn.NewReader(detail)
+	reader := txn.NewAddResultReader(detail)
 	r.outcome.AddResults = r.outcome.AddResults[:0]
 	for index := range t.Mutations {
 		if t.Mutations[index].Kind == txn.MutationAdd {

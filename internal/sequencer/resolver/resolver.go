@@ -1,5 +1,5 @@
-// Package resolver decides queue entries: it detects duplicates and conflicts, evaluates conditions
-// and adds, and assigns versions. It does no I/O and reads no clock.
+// Package resolver decides queue entries: it detects duplicates and conflicts, evaluates conditions,
+// adds and scripts, and assigns versions. It does no I/O and reads no clock.
 //
 // DecodeSegment decodes entries. A batch of them passes through NewBatch, Add, Prepare, Supply and
 // PlanPrefetch (while there are reads), Resolve and Acknowledge. Any number of batches may be between
@@ -118,6 +118,8 @@ type Resolver struct {
 	attempt     *reservation.Attempt
 	reservation *reservation.Reservation
 
+	scriptState
+
 	prepared, unacknowledged, spareBatches []*Batch
 
 	outcome       txn.Outcome
@@ -221,7 +223,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 			r.loadKeyBuckets(b, index)
 		}
 		status := r.decide(b, it, write, write.Time+now.Lag)
-		write.Results = store.AppendResult(write.Results, status, r.detail)
+		write.Results = store.AppendScriptResult(write.Results, status, r.detail, r.scriptWrites)
 		b.Counts[status]++
 		if status == txn.StatusCommitted {
 			b.winners, it.isCommitted = append(b.winners, &it.transaction), true
@@ -231,7 +233,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 	write.LastVersion, write.MaxExpireTime = r.window.version, r.deadlines.maxExpireTime
 	b.ExpiredKeys = write.ExpiredKeys
 	b.Verdicts = append(b.Verdicts, r.unreadable.takeResendRequests()...)
-	b.Verdicts = r.finishBackgroundReads(b.Verdicts)
+	b.Verdicts = r.share.appendResendRequests(r.finishBackgroundReads(b.Verdicts), r.now)
 	b.Verdicts = r.reservations.FinishBatch(b.Verdicts, r.window.version, r.now)
 	b.ReservationCounts, r.reservations.Counts = r.reservations.Counts, reservation.Counts{}
 	for _, later := range r.prepared {
@@ -245,7 +247,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 // decide appends the verdict of it to b, unless that is withheld, and returns its result, whose
 // detail is in r.detail.
 func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch, clusterTime int64) txn.Status {
-	r.detail = r.detail[:0]
+	r.detail, r.scriptWrites, r.outcome.Script = r.detail[:0], r.scriptWrites[:0], nil
 	if it.entry == nil {
 		return store.StatusSkipped
 	}

@@ -57,14 +57,17 @@ func (r *Resolver) GetRetryDeadline() time.Duration {
 	if len(r.unreadable.resendRequests) > 0 {
 		return r.now
 	}
-	return min(r.reservations.GetDeadline(), r.backgroundReads.getDeadline())
+	return min(r.reservations.GetDeadline(), r.backgroundReads.getDeadline(), r.share.getDeadline())
 }
 
-// TakeWithheldVerdicts ends all reservations, probes and background reads. No batch may be unacknowledged.
+// TakeWithheldVerdicts ends all reservations, probes, background reads and waits of scripts. No batch may be unacknowledged.
 func (r *Resolver) TakeWithheldVerdicts() []store.Verdict {
 	verdicts := append(r.reservations.TakeWithheld(), r.unreadable.releaseAll()...)
 	for _, read := range r.backgroundReads.all {
 		verdicts = read.appendResendRequest(verdicts)
+	}
+	for len(r.share.waiting) > 0 {
+		verdicts = r.share.releaseFirst(verdicts)
 	}
 	return verdicts
 }

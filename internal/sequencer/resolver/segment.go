@@ -35,6 +35,8 @@ type item struct {
 	// idHash, firstOperand and isNew are set by the Batch and its Resolver.
 	idHash       uint64
 	firstOperand int
+	// firstScriptOperand is the operand of the first key of the script.
+	firstScriptOperand int
 	// missingReadCount is the number of keys and ranges that were not read when the prefetch timed out.
 	missingReadCount int32
 	// isReadInBackground says that the entry is deferred until a backgroundRead has its keys.
@@ -46,7 +48,7 @@ type item struct {
 	// isAborted is set for an outcome query, for a malformed body, and if the prefetch omits the entry.
 	isAborted   bool
 	isMalformed bool
-	// hasOperands says that the transaction has an idempotency key, a condition or an add.
+	// hasOperands says that the transaction has an idempotency key, a condition, an add or a script.
 	hasOperands bool
 	// hasDependentAdd says that an add may see an earlier mutation of its transaction.
 	hasDependentAdd bool
@@ -151,7 +153,10 @@ func (s *Segment) hashKeys(it *item) bool {
 	t, firstHash := &it.transaction, len(s.hashes)
 	size := len(t.IdempotencyKey) +
 		operationBytes*(len(t.ReadKeys)+len(t.ReadRanges)+len(t.Conditions)+len(t.Mutations))
-	hasOperands, hasRangeDelete := len(t.IdempotencyKey)+len(t.Conditions) > 0, false
+	hasOperands, hasRangeDelete := len(t.IdempotencyKey)+len(t.Conditions) > 0 || t.Script != nil, false
+	for _, key := range t.Script.GetKeys() {
+		size += operationBytes + len(key)
+	}
 	for _, key := range t.ReadKeys {
 		s.hashes = append(s.hashes, hashKey(key))
 		size += len(key)

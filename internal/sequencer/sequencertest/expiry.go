@@ -52,7 +52,7 @@ func (m *model) checkUnexpired(t *txn.Transaction, expiryClock int64, status txn
 		return nil
 	}
 	ranges := []txn.Range{getKeyRange(t.IdempotencyKey)}
-	for _, key := range t.ReadKeys {
+	for _, key := range slices.Concat(t.ReadKeys, t.Script.GetKeys()) {
 		ranges = append(ranges, getKeyRange(key))
 	}
 	for _, condition := range t.Conditions {

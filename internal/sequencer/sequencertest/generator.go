@@ -45,6 +45,8 @@ func DrawLimits(random *rand.Rand, isWindowSmall bool) resolver.Limits {
 type Generator struct {
 	// HasDeadlines gives deadlines to some keys.
 	HasDeadlines bool
+	// HasScripts gives scripts to some transactions.
+	HasScripts bool
 
 	random   *rand.Rand
 	store    *Store
@@ -187,6 +189,9 @@ func (g *Generator) DrawEntry(now int64) txn.Entry {
 			t.IdempotencyKey = g.drawKey()
 		}
 		g.addDeadlines(t, now)
+		if g.HasScripts && g.isChosen(40) {
+			g.addScript(t)
+		}
 		entry = txn.EncodeEntry(t, origin)
 	}
 	g.sent = append(g.sent, entry)

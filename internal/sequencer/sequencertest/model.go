@@ -28,6 +28,8 @@ type model struct {
 	winnerIDs []txn.ID
 	// hasUsedDeadlines says that a key has had a deadline.
 	hasUsedDeadlines bool
+	// commitTime is that of the batch that is being checked.
+	commitTime int64
 }
 
 func getKeyRange(key []byte) txn.Range {
@@ -107,6 +109,9 @@ func (m *model) execute(t *txn.Transaction, expiryClock int64, actual *txn.Outco
 	}
 	outcome.Failures = m.checkConditions(t)
 	rows, written := m.applyMutations(t, expiryClock, outcome)
+	if t.Script != nil && len(outcome.Failures) == 0 {
+		written = append(written, m.runScript(t.Script, rows, expiryClock, outcome)...)
+	}
 	if len(outcome.Failures) > 0 {
 		outcome.Status, outcome.AddResults = txn.StatusConditionFailed, nil
 		return outcome
@@ -194,6 +199,7 @@ func (m *model) check(entry txn.Entry, isAborted bool, batch *pb.Batch, record t
 		return err
 	}
 	expected := &txn.Outcome{ID: entry.ID(), Status: txn.StatusAborted}
+	m.commitTime = batch.Time + batch.CommitClock.GetLag()
 	var t txn.Transaction
 	if !entry.IsQuery() && !isAborted {
 		if err := new(txn.Decoder).Decode(entry, &t); err != nil {
@@ -205,8 +211,7 @@ func (m *model) check(entry txn.Entry, isAborted bool, batch *pb.Batch, record t
 		expected = m.execute(&t, batch.Time, actual, maxFloor)
 	}
 	if expected.Status == txn.StatusCommitted {
-		expected.CommitTime = batch.Time
-		expected.CommitTime += batch.CommitClock.GetLag()
+		expected.CommitTime = m.commitTime
 	}
 	if expected.ID != actual.ID || expected.Status != actual.Status || expected.Version != actual.Version ||
 		expected.CommitTime != actual.CommitTime ||

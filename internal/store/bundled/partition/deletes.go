@@ -10,11 +10,11 @@ import (
 
 // Only deletes can free a disk that keys have filled, so they may use its reserve. See journal/full-disk.md.
 
-// addsRows reports whether entry is malformed or has a mutation other than a delete.
+// addsRows reports whether entry is malformed or has a script or a mutation other than a delete.
 func addsRows(entry txn.Entry) bool {
 	var decoder txn.Decoder
 	var transaction txn.Transaction
-	return decoder.Decode(entry, &transaction) != nil ||
+	return decoder.Decode(entry, &transaction) != nil || transaction.Script != nil ||
 		slices.ContainsFunc(transaction.Mutations, func(mutation txn.Mutation) bool {
 			return mutation.Kind != txn.MutationDelete && mutation.Kind != txn.MutationDeleteRange
 		})
@@ -22,7 +22,9 @@ func addsRows(entry txn.Entry) bool {
 
 // newEntryProposer returns the function that appends expanded, or its compressed form or first fragment. That
 // function requires r.mutex.
-func (r *Replica) newEntryProposer(expanded record) proposeFunc { return r.newBlockProposer(expanded, nil) }
+func (r *Replica) newEntryProposer(expanded record) proposeFunc {
+	return r.newBlockProposer(expanded, nil)
+}
 
 // newBlockProposer is newEntryProposer for a record with copies, which may be nil.
 func (r *Replica) newBlockProposer(expanded record, copies *consensus.Copies) proposeFunc {

@@ -1,0 +1,18 @@
+package node
+
+import (
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+// checkScriptSupport refuses a script while a process may be unable to decode it.
+func (n *Node) checkScriptSupport(transaction *txn.Transaction) error {
+	if transaction.Script == nil {
+		return nil
+	}
+	if version := n.store.GetView().GetState().GetClusterVersion(); version < wire.ClusterVersion6 {
+		return txn.ErrInvalidArgument.Withf("a script requires cluster version %d, but the cluster has version %d; "+
+			"run 'seqkv upgrade finalize'", wire.ClusterVersion6, version)
+	}
+	return nil
+}

@@ -1,0 +1,240 @@
+package script
+
+import (
+	"context"
+	"math"
+
+	lua "github.com/yuin/gopher-lua"
+)
+
+// Costs in steps. BenchmarkLimits shows the time and the memory of a call that spends MaxSteps on each kind of work.
+const (
+	callSteps = 40
+	// functionSteps is the cost of a function call, and conversionSteps that of one between a number and a string.
+	functionSteps   = 6
+	conversionSteps = 12
+	// elementSteps is the cost of a new array element or string, and hashEntrySteps that of any other table entry.
+	elementSteps   = 5
+	hashEntrySteps = 40
+	// tableSteps is the cost of a table. Its first array element and its first other entry each allocate room for 32.
+	tableSteps      = 10
+	firstArraySteps = 20
+	firstHashSteps  = 100
+	// valuesPerStep is the number of stack values that are copied, or of nil elements that are skipped, in one step.
+	valuesPerStep = 2
+	// copiedBytesPerStep applies to bytes that are copied or hashed, and scannedBytesPerStep to those that are
+	// processed one by one. storedBytesPerStep applies to writes and results, which every store receives.
+	copiedBytesPerStep  = 32
+	scannedBytesPerStep = 4
+	storedBytesPerStep  = 8
+)
+
+// meter is the work that remains for a call.
+type meter struct {
+	remainingSteps int
+	// upvalueCount is an upper bound of the open upvalues, whose list the interpreter walks to open or close one.
+	upvalueCount int
+}
+
+// charge ends the call unless it has steps left.
+func (r *Runtime) charge(steps int) {
+	if steps > r.remainingSteps {
+		r.haltAtLimit()
+	}
+	r.remainingSteps -= steps
+}
+
+func (r *Runtime) haltAtLimit() {
+	if r.call.StepLimit < MaxSteps {
+		r.halt(StatusInterrupted)
+	}
+	r.fail("script exceeds the limit of %d steps", MaxSteps)
+}
+
+// instructionHook is a context whose Done the interpreter calls before each instruction.
+type instructionHook struct {
+	context.Context
+	runtime *Runtime
+}
+
+// Done charges for the next instruction.
+func (h *instructionHook) Done() <-chan struct{} {
+	r := h.runtime
+	current := getFrame(r.state)
+	instruction := current.getInstruction()
+	steps := 1
+	if opcode := instruction >> 26; variableCostOpcodes>>opcode&1 != 0 {
+		steps += r.getExtraSteps(current, instruction)
+	}
+	r.charge(steps)
+	return nil
+}
+
+// variableCostOpcodes has a bit for each opcode that getExtraSteps handles.
+const variableCostOpcodes uint64 = 1<<lua.OP_MOVEN | 1<<lua.OP_LOADNIL | 1<<lua.OP_GETGLOBAL | 1<<lua.OP_SETGLOBAL |
+	1<<lua.OP_GETTABLE | 1<<lua.OP_GETTABLEKS | 1<<lua.OP_SELF | 1<<lua.OP_SETTABLE | 1<<lua.OP_SETTABLEKS |
+	1<<lua.OP_NEWTABLE | 1<<lua.OP_SETLIST | 1<<lua.OP_MOD | 1<<lua.OP_POW | 1<<lua.OP_LEN | 1<<lua.OP_CONCAT |
+	1<<lua.OP_EQ | 1<<lua.OP_LT | 1<<lua.OP_LE | 1<<lua.OP_CALL | 1<<lua.OP_TAILCALL | 1<<lua.OP_RETURN |
+	1<<lua.OP_TFORLOOP | 1<<lua.OP_CLOSE | 1<<lua.OP_CLOSURE | 1<<lua.OP_VARARG
+
+// getExtraSteps returns the cost of instruction beyond one step. It ends the call if instruction is not allowed.
+func (r *Runtime) getExtraSteps(current frame, instruction uint32) int {
+	a, b, c := int(instruction>>18)&0xff, int(instruction&0x1ff), int(instruction>>9)&0x1ff
+	wideOperand := int(instruction & 0x3ffff)
+	switch opcode := int(instruction >> 26); opcode {
+	case lua.OP_MOVEN:
+		return c / valuesPerStep
+	case lua.OP_LOADNIL:
+		return max(b-a, 0) / valuesPerStep
+	case lua.OP_GETGLOBAL:
+		return 1
+	case lua.OP_SETGLOBAL:
+		r.fail("assignment to global variable %.64q; declare it with 'local'",
+			current.getPrototype().Constants[wideOperand].String())
+	case lua.OP_GETTABLE, lua.OP_GETTABLEKS, lua.OP_SELF:
+		return 1 + getStringLength(r.getOperand(current, c))/copiedBytesPerStep
+	case lua.OP_SETTABLE, lua.OP_SETTABLEKS:
+		if table, ok := r.getOperand(current, a).(*lua.LTable); ok {
+			r.prepareAssignment(table, r.getOperand(current, b))
+		}
+	case lua.OP_NEWTABLE:
+		return tableSteps + b/valuesPerStep + 2*c
+	case lua.OP_SETLIST:
+		return firstArraySteps + 2*r.countValues(a, b)
+	case lua.OP_MOD, lua.OP_POW:
+		return getRemainderSteps(r.getOperand(current, b), r.getOperand(current, c))
+	case lua.OP_LEN:
+		if table, ok := r.getOperand(current, b).(*lua.LTable); ok {
+			r.getLength(table)
+		}
+	case lua.OP_CONCAT:
+		steps := 2 * elementSteps
+		for index := b; index <= c; index++ {
+			if text, ok := r.getOperand(current, index).(lua.LString); ok {
+				steps += 1 + len(text)/copiedBytesPerStep
+			} else {
+				steps += conversionSteps
+			}
+		}
+		return steps
+	case lua.OP_EQ:
+		return min(getStringLength(r.getOperand(current, b)), getStringLength(r.getOperand(current, c))) /
+			copiedBytesPerStep
+	case lua.OP_LT, lua.OP_LE:
+		return getStringLength(r.getOperand(current, b)) / scannedBytesPerStep
+	case lua.OP_CALL, lua.OP_TAILCALL, lua.OP_TFORLOOP:
+		return getCallSteps(r.getOperand(current, a)) + (r.countValues(a, b)+c+r.upvalueCount)/valuesPerStep
+	case lua.OP_RETURN:
+		return 1 + (r.countValues(a, b)+r.upvalueCount)/valuesPerStep
+	case lua.OP_CLOSE:
+		return r.upvalueCount / valuesPerStep
+	case lua.OP_CLOSURE:
+		count := int(current.getPrototype().FunctionPrototypes[wideOperand].NumUpvalues)
+		// Each open upvalue is a different stack value.
+		r.upvalueCount = max(r.upvalueCount, min(r.upvalueCount+count, current.getStackSize()))
+		return tableSteps + count*(elementSteps+r.upvalueCount/valuesPerStep)
+	case lua.OP_VARARG:
+		return max(current.getArgumentCount(), b) / valuesPerStep
+	}
+	return 0
+}
+
+// getOperand returns the register or the constant that an operand of an instruction names.
+func (r *Runtime) getOperand(current frame, operand int) lua.LValue {
+	const constantFlag = 1 << 8
+	if operand&constantFlag != 0 {
+		return current.getPrototype().Constants[operand&^constantFlag]
+	}
+	return r.state.Get(operand + 1)
+}
+
+// countValues returns count, or if that is zero, the number of stack values from the register first.
+func (r *Runtime) countValues(first, count int) int {
+	if count == 0 {
+		return max(r.state.GetTop()-first, 0)
+	}
+	return count
+}
+
+func getCallSteps(callee lua.LValue) int {
+	if function, ok := callee.(*lua.LFunction); ok && !function.IsG {
+		return functionSteps + int(function.Proto.NumUsedRegisters)/valuesPerStep
+	}
+	return functionSteps
+}
+
+// getRemainderSteps returns the cost of math.Mod, which iterates once per bit of the quotient.
+func getRemainderSteps(dividend, divisor lua.LValue) int {
+	x, _ := dividend.(lua.LNumber)
+	y, _ := divisor.(lua.LNumber)
+	_, xExponent := math.Frexp(float64(x))
+	_, yExponent := math.Frexp(float64(y))
+	return 2 + max(xExponent-yExponent, 0)
+}
+
+func getStringLength(value lua.LValue) int {
+	text, _ := value.(lua.LString)
+	return len(text)
+}
+
+// getLength returns #table. The interpreter finds it by skipping the trailing nil elements, which this removes.
+func (r *Runtime) getLength(table *lua.LTable) int {
+	array := getArray(table)
+	for len(*array) > 0 && (*array)[len(*array)-1] == lua.LNil {
+		*array = (*array)[:len(*array)-1]
+	}
+	return len(*array)
+}
+
+// checkWritable ends the call if table is a library.
+func (r *Runtime) checkWritable(table *lua.LTable) {
+	if table.Metatable == r.readOnlyMarker {
+		r.fail("library tables are read-only")
+	}
+	if table == r.keysTable || table == r.argumentsTable {
+		r.keysTable, r.argumentsTable = nil, nil
+	}
+}
+
+// getArrayIndex returns key as an index in the array part of a table, or 0.
+func getArrayIndex(key lua.LValue) int {
+	if number, ok := key.(lua.LNumber); ok && number >= 1 && number < lua.LNumber(lua.MaxArrayIndex) &&
+		number == lua.LNumber(int(number)) {
+		return int(number)
+	}
+	return 0
+}
+
+// prepareAssignment charges for table[key] = value. An index beyond the array part fills the gap with nil elements.
+func (r *Runtime) prepareAssignment(table *lua.LTable, key lua.LValue) {
+	r.checkWritable(table)
+	steps := 2
+	if index := getArrayIndex(key); index > 0 {
+		array := *getArray(table)
+		if array == nil {
+			steps += firstArraySteps
+		}
+		r.charge(steps + max(index-len(array), 0)*elementSteps)
+		return
+	}
+	r.charge(4*steps + 5*getStringLength(key)/copiedBytesPerStep)
+	if getHashKeys(table) == nil {
+		r.charge(firstHashSteps)
+	} else if _, isFound := findHashKey(table, key); !isFound {
+		r.charge(hashEntrySteps)
+	}
+}
+
+// setElement is table[key] = value with its cost.
+func (r *Runtime) setElement(table *lua.LTable, key, value lua.LValue) {
+	r.prepareAssignment(table, key)
+	table.RawSet(key, value)
+}
+
+// newArray returns a table with elements.
+func (r *Runtime) newArray(elements []lua.LValue) *lua.LTable {
+	r.charge(tableSteps + len(elements)*elementSteps)
+	table := r.state.CreateTable(0, 0)
+	*getArray(table) = elements
+	return table
+}
