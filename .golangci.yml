@@ -84,31 +84,31 @@ linters:
         below-rowcache:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/rowcache
         below-engine:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,rowcache}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/engine
         below-shard:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,rowcache,engine}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache,engine}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/shard
         below-router:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,rowcache,engine,shard}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache,engine,shard}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/router
         below-admin:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,rowcache,engine,shard,router}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache,engine,shard,router}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/admin
   exclusions:

@@ -118,18 +118,18 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "stale read", path: "internal/store/bundled/router/read.go",
-		original: "round, err := r.config.Barrier.Start()",
-		replacement: "if known := r.getKnownHead(); known.Sequence > 0 { return known, nil }; round, err := " +
-			"r.config.Barrier.Start()",
+		original: "round, answerIndex, err := r.config.Barrier.Start(",
+		replacement: "if known := r.getKnownHead(); known.Sequence > 0 && len(early.parts) == 0 { return known, nil }; " +
+			"round, answerIndex, err := r.config.Barrier.Start(",
 		faults: []harness.Fault{
 			harness.PartitionFromStores.WithTarget(faultplan.AnyStore), harness.Delay.WithTarget(faultplan.AnyStore),
 		},
 		rules: []history.Rule{history.RuleFreshRead},
 	},
 	{
-		name: "unconfirmed speculative read", path: "internal/store/bundled/partition/filters.go",
-		original:    "slices.ContainsFunc(hashes, filter.keys.MayContain)",
-		replacement: "slices.ContainsFunc(hashes[:0], filter.keys.MayContain)",
+		name: "missed recent write", path: "internal/store/bundled/recent/overlay.go",
+		original:    "write.version > version {",
+		replacement: "write.version > version+1 {",
 		options:     shardedOptions,
 		faults:      []harness.Fault{harness.Delay.WithTarget(faultplan.AnyStore)},
 		rules:       []history.Rule{history.RuleSnapshot},

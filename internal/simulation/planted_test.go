@@ -28,6 +28,7 @@ const (
 	wrongRow   = `(?m)^snapshot:`
 
 	engineDirectory = "internal/store/bundled/engine"
+	recentDirectory = "internal/store/bundled/recent"
 )
 
 // plantedBug replaces the only occurrence of original below directory.
@@ -67,24 +68,50 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "barrier-without-quorum", directory: "internal/store",
-		original: "return slices.Contains(reads.confirmed, member.Address)", replacement: "return true",
+		original: "return count > len(p.leader.Voters)/2", replacement: "return true",
 		layout: "three", faults: "partition-from-stores", expected: staleRead,
 	},
 	{
 		name: "barrier-without-leader", directory: "internal/store",
-		original:    "if !r.isLeader() {\n\t\treads.sentTerm",
-		replacement: "if !r.isLeader() {\nr.finishRound(r.commit)\nreturn\n}\nif false {\nreads.sentTerm",
-		layout:      "three", expected: staleRead,
+		original: "\tfollowers := make([]string, 0, 4)",
+		replacement: "if local := b.replicas.GetReplica(0); local != nil && !leader.IsLocal {\n" +
+			"round.finish(Result{Head: local.GetHead(1 << 63)}, nil)\nreturn\n}\nfollowers := make([]string, 0, 4)",
+		layout: "three", expected: staleRead,
 	},
 	{
-		name: "unconfirmed-speculative-read", directory: "internal/store",
-		original: "slices.ContainsFunc(hashes, filter.", replacement: "slices.ContainsFunc(hashes[:0], filter.",
-		layout: "sharded", faults: "delay", expected: `(?m)^snapshot:`,
+		name: "recent-write-missed", directory: recentDirectory,
+		original: "write.version > version {", replacement: "write.version > version+1 {",
+		layout: "sharded", faults: "delay", expected: wrongRow,
 	},
 	{
-		name: "speculative-read-before-last-write", directory: "internal/store",
-		original: "part.request.Keys, oldest, latest.Sequence)", replacement: "nil, oldest, latest.Sequence)",
-		layout: "sharded", faults: "delay", expected: `(?m)^snapshot:`,
+		name: "recent-write-missed-by-scan", directory: recentDirectory,
+		original: "range batch.sorted[first:] {", replacement: "range batch.sorted[min(first+1, len(batch.sorted)):] {",
+		layout: "sharded", faults: "delay", expected: wrongRow,
+	},
+	{
+		name: "recent-write-after-snapshot", directory: recentDirectory,
+		original: "l.covered[last].endPosition) {", replacement: "l.covered[len(l.covered)-1].endPosition) {",
+		layout: "sharded", faults: "delay", expected: wrongRow,
+	},
+	{
+		name: "recent-range-delete-missed", directory: recentDirectory,
+		original: "rangeSequence > sequence &&", replacement: "rangeSequence > sequence+1 &&",
+		layout: "sharded", faults: "delay", expected: wrongRow,
+	},
+	{
+		name: "recent-copy-below-floor", directory: recentDirectory,
+		original: "result.Sequence < a.floor.Sequence || result.Version < a.floor.Version || ", replacement: "",
+		layout: "sharded", faults: "crash", expected: wrongRow,
+	},
+	{
+		name: "recent-copy-ahead-of-snapshot", directory: "internal/store/bundled/router",
+		original: "hasAnswer && result.Version <= r.version &&", replacement: "hasAnswer &&",
+		layout: "sharded", faults: "delay", expected: wrongRow,
+	},
+	{
+		name: "recent-read-at-uncommitted-version", directory: "internal/store/bundled/barrier",
+		original: "vote.Writes = writes\n", replacement: "if vote.Writes = writes; writes != nil {\nvote.Head.Version++\n}\n",
+		layout: "sharded", faults: "delay", expected: wrongRow,
 	},
 	{
 		name: "recovery-from-any-quorum", directory: "internal/store",

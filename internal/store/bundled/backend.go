@@ -16,6 +16,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/feed"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/recent"
 	"github.com/seqkv/seqkv/internal/store/bundled/router"
 	"github.com/seqkv/seqkv/internal/store/bundled/shard"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
@@ -45,6 +46,7 @@ type Backend struct {
 	replicas   *partition.Set
 	enqueuer   *partition.Enqueuer
 	commitLog  *partition.CommitLog
+	indexer    *recent.Indexer
 	barrier    *barrier.Quorum
 	feed       *feed.Feed
 	retention  partition.FeedRetention
@@ -87,6 +89,7 @@ func Open(config Config) (*Backend, error) {
 	config.Endpoint.HandleNodes(transport.RelayServiceName, b.serveConnection)
 	b.tasks.Go(b.runMonitor)
 	b.tasks.Go(b.runPlacement)
+	b.tasks.Go(func() { b.indexer.Run(b.ctx) })
 	b.tasks.Go(func() { b.replicas.RunTruncation(b.ctx, &b.retention) })
 	b.tasks.Go(func() { b.controller.Run(b.ctx) })
 	return b, nil
@@ -112,9 +115,10 @@ func (b *Backend) createParts() {
 	})
 	b.enqueuer = partition.NewEnqueuer(config.Endpoint, b.cluster.GetView, b.replicas, config.getPendingBytes())
 	b.commitLog = partition.NewCommitLog(b.cluster.GetView, b.replicas)
-	b.barrier = barrier.NewQuorum(b.ctx, b.cluster.GetView, b.replicas, b.getFilters)
 	b.retention.Duration = config.FeedRetention
 	b.feed = feed.New(b.ctx, config.Endpoint, b.cluster, b.replicas)
+	b.indexer = recent.NewIndexer(b.feed, config.getRecentWriteBytes())
+	b.barrier = barrier.NewQuorum(b.ctx, b.cluster.GetView, b.replicas, b.indexer)
 	exports := shard.NewExportClient(config.Endpoint, config.CopyRate)
 	b.shards = shard.NewManager(shard.Config{
 		Name: b.name, Directory: b.directory,
@@ -142,14 +146,6 @@ func (b *Backend) observeHello(hello *pb.Hello) error {
 		for known := b.clientVersion.Load(); known < hello.ConfirmedVersion; known = b.clientVersion.Load() {
 			b.clientVersion.CompareAndSwap(known, hello.ConfirmedVersion)
 		}
-	}
-	return nil
-}
-
-// getFilters returns the write filters for speculative reads, or nil while there are no such reads.
-func (b *Backend) getFilters() *partition.FilterHistory {
-	if data := b.shards.GetStore(); data != nil && b.cluster.GetView().IsSharded {
-		return data.GetFilters()
 	}
 	return nil
 }

@@ -53,7 +53,7 @@ func NewRelayBackend(
 	b.enqueuer = partition.NewEnqueuer(endpoint, b.cluster.GetView, noData{}, relayPendingBytes)
 	b.router = router.New(router.Config{
 		Cluster: b.cluster, Replicas: noData{}, Shards: noData{}, Exports: shard.NewExportClient(endpoint, DefaultCopyRate),
-		Barrier: barrier.NewQuorum(ctx, b.cluster.GetView, noData{}, func() *partition.FilterHistory { return nil }),
+		Barrier: barrier.NewQuorum(ctx, b.cluster.GetView, noData{}, nil),
 	})
 	return b
 }

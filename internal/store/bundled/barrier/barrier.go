@@ -2,10 +2,19 @@ package barrier
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/txn"
+)
+
+const (
+	// maxRoundQueryBytes limits the queries of one round. Further ones get no answer.
+	maxRoundQueryBytes = 256 << 10
+	// maxProbeBytes is that limit for the receiver. It allows for the framing of each query.
+	maxProbeBytes = 2 * maxRoundQueryBytes
 )
 
 // ErrQuorumUnreachable refuses a barrier at once.
@@ -14,44 +23,92 @@ var ErrQuorumUnreachable = txn.ErrUnavailable.Withf("store reaches neither the l
 // Barrier finds a batch at or after every batch that was acknowledged before the call, on any
 // process. All fresh reads, backups and the start of storage depend on this interface only.
 type Barrier interface {
-	// Start does not block. The result of the round covers every batch acknowledged before the call.
-	Start() (*Round, error)
+	// Start does not block. It returns the round that serves request, and the index of the answer to its first query,
+	// which is negative if the round has no room for the queries.
+	Start(request Request) (round *Round, answerIndex int, err error)
 }
 
-// FetchHead starts a round of source and waits for its result.
+// Request is what one caller needs from a round.
+type Request struct {
+	// IsFresh asks for a head that covers every batch acknowledged before the call. Otherwise it is only committed.
+	IsFresh bool
+	// Queries are results of recent.Query.Encode.
+	Queries [][]byte
+	// isForwarded says that another process has asked, because it does not reach the leader.
+	isForwarded bool
+}
+
+// FetchHead starts a fresh round of source and waits for its result.
 func FetchHead(ctx context.Context, source Barrier) (partition.Head, error) {
-	round, err := source.Start()
+	round, _, err := source.Start(Request{IsFresh: true})
 	if err != nil {
 		return partition.Head{}, err
 	}
-	return round.AwaitHead(ctx)
+	result, err := round.Await(ctx)
+	return result.Head, err
 }
 
-// Round is one freshness barrier, shared by the reads that arrived before it was sent.
+// Result is the last committed batch of a leader, and its writes.
+type Result struct {
+	partition.Head
+	// Writes is nil if the leader has answered no query.
+	Writes *clusterpb.RecentWrites
+}
+
+// Round is one exchange with the commit log, shared by the requests that arrived before it was sent.
 type Round struct {
-	done chan struct{}
-	head partition.Head
-	err  error
-	// start is when the first read joined.
+	// start is when the first request joined.
 	start time.Time
+	// These fields combine the requests, and do not change once the round is sent.
+	isFresh, mayForward bool
+	queries             [][]byte
+	queryBytes          int
+
+	// onFinish runs after done is closed.
+	onFinish   func()
+	isFinished atomic.Bool
+	done       chan struct{}
+	result     Result
+	err        error
 }
 
 func newRound() *Round {
 	return &Round{done: make(chan struct{}), start: time.Now()}
 }
 
-func (r *Round) finish(result partition.Head, err error) {
-	barrierDuration.Observe(time.Since(r.start).Seconds())
-	r.head, r.err = result, err
-	close(r.done)
+// addRequest returns answerIndex as in Barrier.Start.
+func (r *Round) addRequest(request Request) (answerIndex int) {
+	r.isFresh, r.mayForward = r.isFresh || request.IsFresh, r.mayForward || !request.isForwarded
+	queryBytes := r.queryBytes
+	for _, query := range request.Queries {
+		queryBytes += len(query)
+	}
+	if queryBytes > maxRoundQueryBytes {
+		return -1
+	}
+	r.queries, r.queryBytes = append(r.queries, request.Queries...), queryBytes
+	return len(r.queries) - len(request.Queries)
 }
 
-// AwaitHead returns the result of r, or an error once ctx ends.
-func (r *Round) AwaitHead(ctx context.Context) (partition.Head, error) {
+// finish has no effect after its first call.
+func (r *Round) finish(result Result, err error) {
+	if r.isFinished.Swap(true) {
+		return
+	}
+	if r.isFresh {
+		barrierDuration.Observe(time.Since(r.start).Seconds())
+	}
+	r.result, r.err = result, err
+	close(r.done)
+	r.onFinish()
+}
+
+// Await returns the result of r, or an error once ctx ends.
+func (r *Round) Await(ctx context.Context) (Result, error) {
 	select {
 	case <-r.done:
-		return r.head, r.err
+		return r.result, r.err
 	case <-ctx.Done():
-		return partition.Head{}, txn.AsError(ctx.Err())
+		return Result{}, txn.AsError(ctx.Err())
 	}
 }

@@ -3,7 +3,6 @@ package barrier
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
@@ -11,163 +10,172 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// probeTimeout is the wait after which a barrier is made by a read index instead.
-const probeTimeout = 40 * time.Millisecond
+var errNoMajority = txn.ErrUnavailable.Withf("no majority of the commit log has confirmed the term of its leader")
 
-// probe is a barrier in one round trip, where asking the leader for a read index takes two.
-// It asks the leader of partition 0 and enough followers for a quorum at once. If no follower has a
-// higher term, then no later leader had committed anything when the call began, so the leader's
-// committed batch is at or after every acknowledged one.
+// probe is one attempt of a round. If each voter of a majority is seen in the leader's term or an earlier one after
+// the round was sent, then no later leader had committed anything when its reads began. The leader's committed batch is
+// then at or after every acknowledged one.
 type probe struct {
-	// asked starts with the leader.
-	asked []*membership.Peer
-	// filters is nil, or gets the filters from the leader's report.
-	filters *partition.FilterHistory
-	done    func(result partition.Head, isValid bool)
+	round      *Round
+	leaderName string
+	// onFailure is called at most once, if the probe cannot finish round.
+	onFailure func(error)
 
 	mutex sync.Mutex
-	// reports has nil for each peer that has not answered.
-	reports []*clusterpb.Vote
-	timer   *time.Timer
-	isDone  bool
+	// leader is nil until the leader has answered.
+	leader *clusterpb.ProbeReply
+	terms  []observedTerm
+	// pendingCount is the number of outstanding votes, or zero once the probe has ended.
+	pendingCount int
 }
 
-// probeQuorum runs a probe without a goroutine of its own. It calls done once, possibly on the calling goroutine.
-func (b *Quorum) probeQuorum(done func(result partition.Head, isValid bool)) {
-	asked := selectQuorum(b.getView())
-	if asked == nil {
-		done(partition.Head{}, false)
+// observedTerm is the term in which the replica on the process with name was seen.
+type observedTerm struct {
+	name string
+	term uint64
+}
+
+// startProbe runs a probe without a goroutine of its own. Unless mustAskAll is set, a follower whose own term completes
+// the quorum asks only the leader. onFailure may run on the calling goroutine.
+func (b *Quorum) startProbe(round *Round, view *membership.View, mustAskAll bool, onFailure func(error)) {
+	leader := view.GetLeader(0)
+	if leader.Name == "" {
+		onFailure(membership.ErrNoLeader)
 		return
 	}
-	p := &probe{asked: asked, filters: b.getFilters(), done: done, reports: make([]*clusterpb.Vote, len(asked))}
-	known := &clusterpb.Head{}
-	if p.filters != nil {
-		known.Sequence = p.filters.Published.GetValue()
+	followers := make([]string, 0, 4)
+	switch local := b.replicas.GetReplica(0); {
+	case !round.isFresh:
+	case !mustAskAll && !leader.IsLocal && local != nil && topology.GetQuorum(view.Topology) == 2:
+		followers = append(followers, view.Local.Name)
+	default:
+		followers = slices.DeleteFunc(topology.GetHolders(view.Topology.Partitions[0].Placement),
+			func(name string) bool { return name == leader.Name })
 	}
-	p.mutex.Lock()
-	p.timer = time.AfterFunc(probeTimeout, p.expire)
-	p.mutex.Unlock()
-	for index, peer := range asked {
-		caller := peer.GetLink(membership.LinkControl)
-		if caller == nil {
-			p.addReport(index, nil, membership.ErrNoLeader)
-			return
+	p := &probe{round: round, leaderName: leader.Name, onFailure: onFailure, pendingCount: 1 + len(followers)}
+	for _, name := range followers {
+		b.requestVote(p, view, name, nil)
+	}
+	b.requestVote(p, view, leader.Name, round.queries)
+}
+
+// requestVote passes the vote of the replica on the process with name to p.
+func (b *Quorum) requestVote(p *probe, view *membership.View, name string, queries [][]byte) {
+	if name == view.Local.Name {
+		b.castVote(queries, func(vote *clusterpb.ProbeReply, err error) { p.addVote(name, vote, err) })
+		return
+	}
+	caller := view.Peers[name].GetLink(membership.LinkControl)
+	if caller == nil {
+		p.addVote(name, nil, membership.ErrNoLeader)
+		return
+	}
+	request := &clusterpb.Probe{Queries: queries}
+	caller.Start(wire.Frame{Type: transport.TypeProbeTerm}, request, func(frame wire.Frame, err error) {
+		vote := &clusterpb.ProbeReply{}
+		if err == nil {
+			err = caller.Parse(frame, vote)
 		}
-		caller.Start(wire.Frame{Type: transport.TypeProbeTerm}, known, func(frame wire.Frame, err error) {
-			report := &clusterpb.Vote{}
-			if err == nil {
-				err = caller.Parse(frame, report)
-			}
-			p.addReport(index, report, err)
-		})
-		caller.Flush()
-	}
+		p.addVote(name, vote, err)
+	})
+	caller.Flush()
 }
 
-// selectQuorum returns the leader of partition 0 and the followers to ask, or nil if there are too few.
-func selectQuorum(view *membership.View) []*membership.Peer {
-	leader, now := view.GetLeader(0).Peer, time.Now()
-	if leader == nil || leader.IsSuspect(now) {
-		return nil
-	}
-	followers := slices.DeleteFunc(
-		view.FindSources(0),
-		func(source *membership.Peer) bool { return source == leader || source.IsSuspect(now) },
-	)
-	if len(followers) < topology.GetQuorum(view.Topology)-1 {
-		return nil
-	}
-	return slices.Concat([]*membership.Peer{leader}, followers)[:topology.GetQuorum(view.Topology)]
-}
-
-// addReport ends p after an error or the last report.
-func (p *probe) addReport(index int, report *clusterpb.Vote, err error) {
+// addVote ends p once it has a majority, or can no longer get one.
+func (p *probe) addVote(name string, vote *clusterpb.ProbeReply, err error) {
 	p.mutex.Lock()
-	if p.isDone {
+	if p.pendingCount == 0 {
 		p.mutex.Unlock()
 		return
 	}
-	p.reports[index] = report
-	isDone := err != nil || !slices.Contains(p.reports, nil)
-	p.isDone = isDone
+	p.pendingCount--
+	if err == nil {
+		p.terms = append(p.terms, observedTerm{name: name, term: vote.Term})
+	}
+	if name == p.leaderName && err == nil && vote.Head != nil {
+		p.leader = vote
+	} else if name == p.leaderName {
+		p.pendingCount = 0
+	}
+	isConfirmed := p.leader != nil && (!p.round.isFresh || p.hasMajority())
+	if isConfirmed {
+		p.pendingCount = 0
+	}
+	hasEnded := p.pendingCount == 0
 	p.mutex.Unlock()
-	if !isDone {
-		return
+	switch {
+	case isConfirmed:
+		head := partition.Head{Sequence: p.leader.Head.Sequence, Version: p.leader.Head.Version}
+		p.round.finish(Result{Head: head, Writes: p.leader.Writes}, nil)
+	case hasEnded && err != nil:
+		p.onFailure(err)
+	case hasEnded:
+		p.onFailure(errNoMajority)
 	}
-	p.timer.Stop()
-	if err != nil {
-		p.done(partition.Head{}, false)
-		return
-	}
-	p.done(p.evaluateReports())
 }
 
-// expire ends p, and blames the first peer that has not answered.
-func (p *probe) expire() {
-	p.mutex.Lock()
-	index := slices.Index(p.reports, nil)
-	isDone := p.isDone
-	p.isDone = true
-	p.mutex.Unlock()
-	if !isDone {
-		p.asked[index].MarkSuspect()
-		p.done(partition.Head{}, false)
-	}
-}
-
-func (p *probe) evaluateReports() (result partition.Head, isValid bool) {
-	leader := p.reports[0]
-	if leader.Head == nil {
-		return partition.Head{}, false
-	}
-	if p.filters != nil {
-		p.filters.AddListed(leader.Filters)
-	}
+// hasMajority requires p.mutex and p.leader.
+func (p *probe) hasMajority() bool {
 	count := 0
-	for index, report := range p.reports {
-		if report.Term <= leader.Term && slices.Contains(leader.Voters, p.asked[index].GetName()) {
+	for _, observed := range p.terms {
+		if observed.term <= p.leader.Term && slices.Contains(p.leader.Voters, observed.name) {
 			count++
 		}
 	}
-	return partition.Head{Sequence: leader.Head.Sequence, Version: leader.Head.Version}, count > len(leader.Voters)/2
+	return count > len(p.leader.Voters)/2
 }
 
-// ServeProbe answers a peer's transport.TypeProbeTerm request.
-func (b *Quorum) ServeProbe(conn *wire.Conn, frame wire.Frame) error {
+// castVote calls done, possibly on the calling goroutine, with what the local replica of partition 0 knows now. Only a
+// leader answers queries.
+func (b *Quorum) castVote(queries [][]byte, done func(*clusterpb.ProbeReply, error)) {
 	local, err := b.replicas.RequireReplica(0)
 	if err != nil {
-		return err
-	}
-	var known clusterpb.Head
-	if err := conn.Parse(frame, &known); err != nil {
-		return err
+		done(nil, err)
+		return
 	}
 	// In this order, an entry of the leader's term is at or below the commit index.
 	appliedTerm := local.GetAppliedTerm()
 	status := local.Log.GetStatus()
-	report := &clusterpb.Vote{Term: status.Leader.Term}
+	vote := &clusterpb.ProbeReply{Term: status.Leader.Term}
 	switch {
-	case status.Role == consensus.RoleFollower:
-		conn.Reply(frame, report, nil)
-	case status.Role == consensus.RoleLeader && appliedTerm == report.Term:
+	case status.Role == consensus.RoleFollower, status.Role == consensus.RoleCandidate:
+		done(vote, nil)
+	case status.Role == consensus.RoleLeader && appliedTerm == vote.Term:
 		for _, member := range status.Members {
 			if !member.IsLearner {
-				report.Voters = append(report.Voters, member.Name)
+				vote.Voters = append(vote.Voters, member.Name)
 			}
 		}
 		local.NotifyHead(status.CommitIndex, func(committed partition.Head, err error) {
-			report.Head = &clusterpb.Head{Sequence: committed.Sequence, Version: committed.Version}
-			if known.Sequence > 0 {
-				report.Filters = local.Filters.List(known.Sequence, committed.Sequence)
+			vote.Head = &clusterpb.Head{Sequence: committed.Sequence, Version: committed.Version}
+			if err != nil || len(queries) == 0 {
+				done(vote, err)
+				return
 			}
-			conn.Reply(frame, report, err)
+			b.index.Answer(committed, queries, func(writes *clusterpb.RecentWrites) {
+				vote.Writes = writes
+				done(vote, nil)
+			})
 		})
 	default:
 		// A recovering replica may have forgotten a higher term.
-		return membership.ErrNoLeader
+		done(nil, membership.ErrNoLeader)
 	}
+}
+
+// ServeProbe answers a peer's transport.TypeProbeTerm request.
+func (b *Quorum) ServeProbe(conn *wire.Conn, frame wire.Frame) error {
+	if len(frame.Body) > maxProbeBytes {
+		return txn.ErrMalformed.Withf("probe has %d bytes, limit is %d", len(frame.Body), maxProbeBytes)
+	}
+	var request clusterpb.Probe
+	if err := conn.Parse(frame, &request); err != nil {
+		return err
+	}
+	b.castVote(request.Queries, func(vote *clusterpb.ProbeReply, err error) { conn.Reply(frame, vote, err) })
 	return nil
 }

@@ -8,131 +8,151 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
-	"github.com/seqkv/seqkv/internal/store/bundled/transport"
-	"github.com/seqkv/seqkv/internal/timing"
-	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wakeup"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// maxBarrierRounds limits the barriers that a process without a replica of partition 0 has in
-// flight. Further reads share the next one.
-const maxBarrierRounds = 2
+const (
+	// maxPacedRounds limits the rounds in flight where an interval separates them. Further requests share the next one.
+	maxPacedRounds = 16
+	// maxUnpacedRounds is that limit where the round trip is too short for a timer.
+	maxUnpacedRounds = 2
+)
 
-// Quorum is the Barrier that asks a quorum of partition 0: through the read index of
-// the local replica if that is current, and otherwise through peers.
+// WriteIndex answers queries for recent writes. recent.Indexer implements it.
+type WriteIndex interface {
+	Answer(head partition.Head, queries [][]byte, done func(*clusterpb.RecentWrites))
+}
+
+// Quorum is the Barrier that asks a majority of partition 0.
 type Quorum struct {
 	ctx      context.Context
 	getView  func() *membership.View
 	replicas partition.Source
-	// getFilters returns the history that gets the filters through the result of each round, or nil.
-	getFilters func() *partition.FilterHistory
+	index    WriteIndex
 
-	// mutex guards the coalescing of the rounds that are sent to peers.
+	// mutex guards the pacing of the rounds.
 	mutex         sync.Mutex
 	next          *Round
 	inFlightCount int
+	lastSend      time.Time
+	isTimerSet    bool
 }
 
-// NewQuorum returns a Quorum whose requests to peers fail once ctx ends.
+// NewQuorum returns a Quorum whose rounds fail once ctx ends. index may be nil if replicas never has partition 0.
 func NewQuorum(
-	ctx context.Context, getView func() *membership.View, replicas partition.Source,
-	getFilters func() *partition.FilterHistory,
+	ctx context.Context, getView func() *membership.View, replicas partition.Source, index WriteIndex,
 ) *Quorum {
-	return &Quorum{ctx: ctx, getView: getView, replicas: replicas, getFilters: getFilters}
+	return &Quorum{ctx: ctx, getView: getView, replicas: replicas, index: index}
 }
 
 // Start implements Barrier.
-func (b *Quorum) Start() (*Round, error) {
-	if b.getView().IsQuorumUnreachable {
-		return nil, ErrQuorumUnreachable
+func (b *Quorum) Start(request Request) (round *Round, answerIndex int, err error) {
+	view := b.getView()
+	if view.IsQuorumUnreachable {
+		return nil, 0, ErrQuorumUnreachable
 	}
-	local := b.replicas.GetReplica(0)
-	if local == nil || (!local.IsCurrent() && !local.Log.GetLeader().IsLocal) {
-		return b.joinRemoteBarrier(), nil
+	if !request.IsFresh && view.GetLeader(0).IsLocal {
+		// This sends no message, so it is not paced.
+		round = newRound()
+		answerIndex, round.onFinish = round.addRequest(request), func() {}
+		b.startProbe(round, view, false, func(err error) { round.finish(Result{}, err) })
+		return round, answerIndex, nil
 	}
-	round := newRound()
-	local.RequestHead(func(head partition.Head, err error) {
-		if filters := b.getFilters(); filters != nil {
-			filters.AddListed(local.Filters.List(filters.Published.GetValue(), head.Sequence))
-		}
-		round.finish(head, err)
-	})
-	return round, nil
-}
-
-func (b *Quorum) joinRemoteBarrier() *Round {
 	b.mutex.Lock()
 	if b.next == nil {
 		b.next = newRound()
 	}
-	round := b.next
+	round = b.next
+	answerIndex = round.addRequest(request)
 	b.sendAndUnlock()
-	return round
+	return round, answerIndex, nil
 }
 
-// sendAndUnlock sends the next round, if there is one and room for it, and releases b.mutex.
+// getPacing returns the least time between two rounds, and the limit of those in flight.
+func (b *Quorum) getPacing(view *membership.View) (interval time.Duration, maxCount int) {
+	if leader := view.GetLeader(0); leader.Peer != nil {
+		interval = leader.Peer.GetCoalescingInterval()
+	} else if leader.IsLocal {
+		for _, name := range topology.GetHolders(view.Topology.Partitions[0].Placement) {
+			if follower := view.Peers[name]; follower != nil {
+				interval = max(interval, follower.GetCoalescingInterval())
+			}
+		}
+	}
+	if interval > 0 {
+		return interval, maxPacedRounds
+	}
+	return 0, maxUnpacedRounds
+}
+
+// sendAndUnlock sends the next round, if there is one and it is due, and releases b.mutex.
 func (b *Quorum) sendAndUnlock() {
 	round := b.next
-	if round == nil || b.inFlightCount >= maxBarrierRounds {
+	if round == nil || b.isTimerSet {
 		b.mutex.Unlock()
 		return
 	}
-	b.next = nil
+	view, now := b.getView(), time.Now()
+	interval, maxCount := b.getPacing(view)
+	if delay := interval - now.Sub(b.lastSend); delay > 0 || b.inFlightCount >= maxCount {
+		if b.isTimerSet = delay > 0; b.isTimerSet {
+			time.AfterFunc(delay, b.sendDelayedRound)
+		}
+		b.mutex.Unlock()
+		return
+	}
+	b.next, b.lastSend = nil, now
 	b.inFlightCount++
 	b.mutex.Unlock()
-	finish := func(result partition.Head, err error) {
-		round.finish(result, err)
+	b.sendRound(round, view)
+}
+
+func (b *Quorum) sendDelayedRound() {
+	b.mutex.Lock()
+	b.isTimerSet = false
+	b.sendAndUnlock()
+}
+
+// sendRound makes the first probe, and starts retryRound if that fails or is late.
+func (b *Quorum) sendRound(round *Round, view *membership.View) {
+	leader, timeout := view.GetLeader(0), probeTimeout
+	if leader.Peer != nil {
+		timeout += 2 * leader.Peer.GetRoundTrip()
+	}
+	var retryOnce sync.Once
+	retry := func(err error) { retryOnce.Do(func() { go b.retryRound(round, err) }) }
+	timer := time.AfterFunc(timeout, func() {
+		if caller := leader.Peer.GetLink(membership.LinkControl); caller != nil && caller.GetIdleTime() >= timeout {
+			leader.Peer.MarkSuspect()
+		}
+		retry(errProbeTimeout)
+	})
+	round.onFinish = func() {
+		timer.Stop()
 		b.mutex.Lock()
 		b.inFlightCount--
 		b.sendAndUnlock()
 	}
-	b.probeQuorum(func(result partition.Head, isValid bool) {
-		if isValid {
-			finish(result, nil)
-		} else {
-			go func() { finish(b.fetchReadIndex()) }()
-		}
-	})
-}
-
-// fetchReadIndex has the leader of partition 0 make the barrier, and after a failure the other replicas in turn.
-func (b *Quorum) fetchReadIndex() (partition.Head, error) {
-	var err error = membership.ErrNoLeader
-	for attempt, start := 0, time.Now(); time.Since(start) < timing.AttemptTimeout; attempt++ {
-		view := b.getView()
-		source := view.GetLeader(0).Peer
-		if sources := view.FindSources(0); (source == nil || attempt%2 == 1) && len(sources) > 0 {
-			source = sources[attempt/2%len(sources)]
-		}
-		if caller := source.GetLink(membership.LinkControl); caller != nil {
-			ctx, cancel := context.WithTimeout(b.ctx, timing.ResponseTimeout)
-			var result clusterpb.Head
-			err = caller.Call(ctx, transport.TypeBarrier, nil, &result)
-			cancel()
-			if err == nil {
-				return partition.Head{Sequence: result.Sequence, Version: result.Version}, nil
-			}
-		}
-		if !wakeup.Sleep(b.ctx, timing.MinRetryDelay) {
-			break
-		}
+	if round.isFresh && (leader.Peer.IsSuspect(time.Now()) || !view.IsLive(leader.Name)) {
+		retry(membership.ErrNoLeader)
+	} else {
+		b.startProbe(round, view, false, retry)
 	}
-	return partition.Head{}, txn.ErrUnavailable.Withf(
-		"no replica of the commit log answered within %s: %v",
-		timing.AttemptTimeout,
-		err,
-	)
 }
 
-// ServeBarrier answers a peer's transport.TypeBarrier request from the read index of the local replica.
+// ServeBarrier answers the transport.TypeBarrier request of a peer that does not reach the leader.
 func (b *Quorum) ServeBarrier(conn *wire.Conn, frame wire.Frame) error {
-	local, err := b.replicas.RequireReplica(0)
+	if _, err := b.replicas.RequireReplica(0); err != nil {
+		return err
+	}
+	round, _, err := b.Start(Request{IsFresh: true, isForwarded: true})
 	if err != nil {
 		return err
 	}
-	local.RequestHead(func(result partition.Head, err error) {
+	go func() {
+		result, err := round.Await(conn.Context())
 		conn.Reply(frame, &clusterpb.Head{Sequence: result.Sequence, Version: result.Version}, err)
-	})
+	}()
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
-	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -34,15 +33,13 @@ type Delivery struct {
 	extents topology.ExtentSet
 }
 
-// StorageReader reads the batches for the storage of a sharded layout. Unless they are demanded, they are up to
-// timing.TickInterval late.
+// StorageReader reads the batches for the storage of a sharded layout. They are up to deliveryInterval late.
 type StorageReader struct{ reader *Reader }
 
 // NewStorageReader returns a reader of the batches after afterSequence. The caller closes it.
-func (f *Feed) NewStorageReader(afterSequence uint64, demand *Demand) *StorageReader {
+func (f *Feed) NewStorageReader(afterSequence uint64) *StorageReader {
 	reader := f.NewBatchReader(afterSequence)
-	reader.request.IsJoined, reader.demand = true, demand
-	demand.deliveredSequence.Store(afterSequence)
+	reader.request.IsJoined, reader.pacer = true, f.newPacer()
 	return &StorageReader{reader: reader}
 }
 
@@ -57,7 +54,6 @@ func (s *StorageReader) ReadDelivery(ctx context.Context, extents topology.Exten
 	if err != nil {
 		return Delivery{}, err
 	}
-	r.demand.deliveredSequence.Store(r.request.Start)
 	batches, err := parseBatches(chunk)
 	return Delivery{Batches: batches, entries: chunk.Joined, extents: extents}, err
 }
@@ -74,7 +70,7 @@ type joinedSource struct {
 	unjoinedEnd uint64
 }
 
-// serveJoinedStream is ServeStream for a StorageReader. It receives the demands until conn closes.
+// serveJoinedStream is ServeStream for a StorageReader. It returns once conn has closed.
 func (f *Feed) serveJoinedStream(
 	conn *wire.Conn, frame wire.Frame, request *clusterpb.StreamRequest, local *partition.Replica,
 ) {
@@ -83,13 +79,11 @@ func (f *Feed) serveJoinedStream(
 	defer sender.Wait()
 	defer conn.Close()
 	sender.Go(func() { conn.Reply(frame, nil, f.sendChunks(conn, request, local, source.awaitChunk)) })
+	// A store of protocol version 5 sends demands for batches, which are ignored.
 	for {
-		var demand clusterpb.Head
-		next, err := conn.Receive()
-		if err != nil || next.Type != transport.TypeDemand || conn.Parse(next, &demand) != nil {
+		if _, err := conn.Receive(); err != nil {
 			return
 		}
-		source.pacer.setDemand(demand.Sequence)
 	}
 }
 

@@ -7,6 +7,4 @@ import (
 var (
 	entryWaitDuration = metrics.NewDurationHistogram("seqkv_store_entry_wait_duration_seconds",
 		"Time for which storage had a batch and collected its queue entries.")
-	batchDemands = metrics.NewCounter("seqkv_store_batch_demands_total",
-		"Waits for a batch that made its source deliver the next batches at once.")
 )

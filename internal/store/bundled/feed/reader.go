@@ -58,8 +58,8 @@ type Reader struct {
 	policy    failurePolicy
 	// early is nil unless the reader may return entries before they are durable.
 	early *partition.EarlyDrain
-	// demand is nil unless this is a StorageReader.
-	demand *Demand
+	// pacer is nil unless this is a StorageReader.
+	pacer *pacer
 
 	// stream is nil unless it is open to source.
 	stream *transport.Stream
@@ -94,8 +94,8 @@ func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 			switch {
 			case r.early != nil:
 				chunk, err = r.early.AwaitChunk(ctx, local, r.request.Start)
-			case r.demand != nil:
-				chunk, err = r.demand.pacer.awaitChunk(ctx, local, r.request.Start)
+			case r.pacer != nil:
+				chunk, err = r.pacer.awaitChunk(ctx, local, r.request.Start)
 			case r.isForHistory() && local.GetEnd(r.request.Kind) > r.request.Start:
 				chunk, err = r.readLocalHistory(ctx, local)
 			default:
@@ -278,9 +278,6 @@ func (r *Reader) openStream(ctx context.Context) (err error) {
 	}
 	address, timeout := r.source.Address, 2*r.getTimeout()
 	r.stream, err = transport.OpenStream(ctx, r.feed.endpoint, address, timeout, transport.TypeStream, r.request)
-	if err == nil && r.demand != nil {
-		r.demand.setStream(r.stream)
-	}
 	return err
 }
 
@@ -313,9 +310,6 @@ func (r *Reader) receiveChunk(ctx context.Context) (chunk *pb.Chunk, err error) 
 func (r *Reader) Close() {
 	if r.stream != nil {
 		r.stream.Close()
-		if r.demand != nil {
-			r.demand.setStream(nil)
-		}
 	}
 	r.stream, r.source = nil, nil
 }

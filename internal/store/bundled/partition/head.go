@@ -13,17 +13,6 @@ func (h Head) Excludes(sequence, version uint64) bool {
 	return sequence >= h.Sequence && version < h.Version
 }
 
-// RequestHead calls done with a batch at or after every batch acknowledged before the call.
-func (r *Replica) RequestHead(done func(Head, error)) {
-	r.Log.RequestReadIndex(func(logIndex uint64, err error) {
-		if err != nil {
-			done(Head{}, err)
-			return
-		}
-		r.NotifyHead(logIndex, done)
-	})
-}
-
 // NotifyHead calls done with the last batch at or below logIndex, once that index is applied.
 func (r *Replica) NotifyHead(logIndex uint64, done func(Head, error)) {
 	r.applied.NotifyAt(logIndex, timing.AttemptTimeout, func(err error) {

@@ -23,6 +23,10 @@ type shardedRead struct {
 	result  *pb.ReadResult
 	// The snapshot is at version and includes the batch with sequence.
 	version, sequence uint64
+	// isSnapshotPending says that the early parts were sent before the barrier named the snapshot.
+	isSnapshotPending bool
+	// queryIndex is the index of the read's query for recent writes in its call, or negative.
+	queryIndex int
 
 	// parts are of the keys and outcomes. keyParts and outcomeParts index it in request order.
 	parts                  []*readPart
@@ -60,10 +64,15 @@ func (r *Router) readShards(
 		read := newShardedRead(table, request, snapshot)
 		results[index], reads, parts = read.result, append(reads, read), append(parts, read.parts...)
 	}
+	r.finishReads(ctx, table, reads, parts)
+}
+
+// finishReads executes parts, which are the unsent ones of reads, and the rest of the scans, and completes the results.
+func (r *Router) finishReads(ctx context.Context, table *routingTable, reads []*shardedRead, parts []*readPart) {
 	// A scan visits one shard per round, because the first may fill its limit.
 	for {
 		for _, read := range reads {
-			if read.advanceScan(table) {
+			if (read.scanPart == nil || read.scanPart.result != nil) && read.advanceScan(table) {
 				parts = append(parts, read.scanPart)
 			}
 		}
@@ -96,15 +105,8 @@ func (r *Router) awaitSequence(ctx context.Context, known partition.Head, sequen
 }
 
 func newShardedRead(table *routingTable, request *pb.ReadRequest, snapshot partition.Head) *shardedRead {
-	r := &shardedRead{
-		request:  request,
-		sequence: snapshot.Sequence,
-		result:   &pb.ReadResult{Version: snapshot.Version, Sequence: snapshot.Sequence},
-	}
-	if request.Version != nil {
-		r.result.Version, r.result.Sequence = *request.Version, 0
-	}
-	r.version = r.result.Version
+	r := &shardedRead{request: request, result: &pb.ReadResult{}}
+	r.setSnapshot(snapshot)
 	r.keyParts = make([]int, len(request.Keys))
 	for index, key := range request.Keys {
 		r.keyParts[index] = r.findPart(table.shards.SearchKey(key), true)
@@ -141,6 +143,16 @@ func newShardedRead(table *routingTable, request *pb.ReadRequest, snapshot parti
 		r.findPart(0, true)
 	}
 	return r
+}
+
+// setSnapshot makes r read at head, or at the version of its request, which head includes. No part that names the
+// snapshot may have been sent.
+func (r *shardedRead) setSnapshot(head partition.Head) {
+	r.result.Version, r.result.Sequence = head.Version, head.Sequence
+	if r.request.Version != nil {
+		r.result.Version, r.result.Sequence = *r.request.Version, 0
+	}
+	r.version, r.sequence = r.result.Version, head.Sequence
 }
 
 // newPart returns an empty part. Outcomes cannot be read at a version, so their parts have none.

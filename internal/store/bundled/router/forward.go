@@ -26,6 +26,8 @@ type forwarder struct {
 	peer *membership.Peer
 	// readLatency is the moving average of the time that the peer takes for a read, in nanoseconds.
 	readLatency atomic.Int64
+	// appliedSequence is the batch of the peer's last answer to an early part.
+	appliedSequence atomic.Uint64
 
 	mutex sync.Mutex
 	// calls wait for the next frame.
@@ -35,13 +37,13 @@ type forwarder struct {
 
 func (f *forwarder) getLatency() time.Duration { return time.Duration(f.readLatency.Load()) }
 
-// canShareFrame reports whether call is a small point read of a snapshot that is committed.
+// canShareFrame reports whether call is small, and waits for no batch that may be uncommitted.
 func (call *partCall) canShareFrame() bool {
 	keyCount := 0
 	for _, part := range call.parts {
 		request := part.request
 		keyCount += len(request.Keys)
-		if request.Scan != nil || (request.Version == nil && !part.isSpeculative) ||
+		if request.Scan != nil || (request.Version == nil && !part.isEarly) || len(request.OutcomeIds) > 0 ||
 			request.MaxBytes > lane.MaxSmallBytes {
 			return false
 		}

@@ -52,8 +52,8 @@ var errNoCopyAnswered = txn.ErrUnavailable.Withf("no copy of a shard answered")
 type readPart struct {
 	shard   int
 	request *pb.ReadRequest
-	// isSpeculative says that the copy reads the last batch that it has applied.
-	isSpeculative bool
+	// isEarly says that the copy waits for no batch. See early.go.
+	isEarly bool
 	// result is the definite result, or else the most specific error so far.
 	result *pb.ReadResult
 	isDone bool
@@ -96,6 +96,9 @@ type partExecution struct {
 
 // executeParts sets the result of each of parts.
 func (r *Router) executeParts(ctx context.Context, table *routingTable, parts []*readPart) {
+	if len(parts) == 0 {
+		return
+	}
 	maxCallCount := 0
 	for _, part := range parts {
 		maxCallCount += len(table.copies[part.shard])
@@ -165,27 +168,14 @@ func isDamaged(result *pb.ReadResult) bool {
 	return result.Error.GetReason() == engine.ErrCorrupt.Reason
 }
 
-// selectCopy marks and returns the next copy for part. It avoids suspects while it can.
+// selectCopy marks and returns the next copy for part.
 func (e *partExecution) selectCopy(part *readPart, now time.Time) (target *membership.Peer, isFound bool) {
-	selected := -1
-	copies := e.table.copies[part.shard]
-	for index := range copies {
-		if part.triedCopies&(1<<index) != 0 {
-			continue
-		}
-		if !copies[index].IsSuspect(now) {
-			selected = index
-			break
-		}
-		if selected < 0 {
-			selected = index
-		}
-	}
+	selected := e.table.findCopy(part.shard, part.triedCopies, now)
 	if selected < 0 {
 		return nil, false
 	}
 	part.triedCopies |= 1 << selected
-	return copies[selected], true
+	return e.table.copies[part.shard][selected], true
 }
 
 // sendParts sends each unfinished part to its next copy, with one call per process.
@@ -257,6 +247,9 @@ func (e *partExecution) completeCall(call *partCall) {
 			continue
 		}
 		result := call.results[index]
+		if part.isEarly && result.Sequence != 0 && call.target != nil {
+			e.table.forwarders[call.target].appliedSequence.Store(result.Sequence)
+		}
 		if isDefinite(result) {
 			e.finishPart(part)
 		} else {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/barrier"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -16,78 +17,87 @@ const (
 	localReadTimeout = 150 * time.Millisecond
 )
 
-// Read implements store.Log.
+// Read implements store.Log. It takes one round trip, because it asks the log and the copies at once:
+//
+//  1. planEarlyReads splits the requests by shard, and describes them to the log.
+//  2. askLogAndCopies gets the snapshot and its recent writes, and the rows as far as each copy has applied them.
+//  3. shardedRead.applyWrites lays the writes over the rows.
+//  4. finishReads reads what remains at the snapshot, for which a copy may have to wait.
+//
+// A process with all shards and a replica of the log reads its own storage at the snapshot instead.
 func (r *Router) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult {
 	defer r.latency.addSince(time.Now())
 	results := make([]*pb.ReadResult, len(requests))
 	r.readLongSnapshots(ctx, requests, results)
-	known := r.getKnownHeadFor(requests)
+	known, table, data := r.getKnownHeadFor(requests), r.table.Load(), r.config.Shards.GetStore()
+	isLocal := table.isLocal && !table.IsSharded && data != nil
 	needsBarrier := func(request *pb.ReadRequest) bool {
-		return store.IsFresh(request) || (request.Version != nil && *request.Version > known.Version)
+		return store.IsFresh(request) || request.GetVersion() > known.Version ||
+			(!isLocal && request.GetMinSequence() > known.Sequence)
 	}
-	snapshot, barrierErr := known, error(nil)
-	if slices.ContainsFunc(requests, needsBarrier) {
-		if snapshot, barrierErr = r.passBarrier(
-			ctx,
-			requests,
-			results,
-		); barrierErr != nil ||
-			(snapshot.Sequence < known.Sequence && !snapshot.Excludes(known.Sequence, known.Version)) {
-			snapshot = known
-		}
+	var early earlyReads
+	if !isLocal && table.Topology != nil {
+		early = r.planEarlyReads(table, requests, results, known, needsBarrier)
 	}
-	table, data := r.table.Load(), r.config.Shards.GetStore()
-	isComplete, isLocal := true, table.isLocal && data != nil
+	snapshot, barrierErr := r.askLogAndCopies(ctx, table, &early, slices.ContainsFunc(requests, needsBarrier))
+	if barrierErr != nil || (snapshot.Sequence <= known.Sequence && !snapshot.Excludes(known.Sequence, known.Version)) {
+		snapshot = known
+	}
+	var reads []*shardedRead
+	var parts []*readPart
 	for index, request := range requests {
-		switch {
+		switch read := early.getRead(index); {
 		case results[index] != nil:
 		case barrierErr != nil && needsBarrier(request):
 			results[index] = store.NewFailedResult(barrierErr)
-		case request.Version != nil && *request.Version > snapshot.Version:
-			results[index] = store.NewFailedResult(
-				txn.ErrSnapshotUnknown.Withf(
-					"version %d is in the future, the last version is %d",
-					*request.Version,
-					snapshot.Version,
-				),
-			)
+		case request.GetVersion() > snapshot.Version:
+			results[index] = store.NewFailedResult(txn.ErrSnapshotUnknown.Withf(
+				"version %d is in the future, the last version is %d", request.GetVersion(), snapshot.Version))
+		case read != nil && request.GetMinSequence() <= snapshot.Sequence:
+			parts = append(parts, read.applyWrites(snapshot, early.log)...)
+			results[index], reads = read.result, append(reads, read)
 		case isLocal:
 			sequence := snapshot.Sequence
 			if request.MinSequence != nil {
 				sequence = *request.MinSequence
 			}
-			if result := data.Read(ctx, request, sequence, localReadTimeout); isDefinite(result) &&
-				!snapshot.Excludes(result.Sequence, result.Version) {
+			result := data.Read(ctx, request, sequence, localReadTimeout)
+			if isLocal = isDefinite(result) && !snapshot.Excludes(result.Sequence, result.Version); isLocal {
 				results[index] = result
-			} else {
-				isComplete, isLocal = false, false
 			}
-		default:
-			isComplete = false
 		}
 	}
-	if !isComplete {
+	r.finishReads(ctx, table, reads, parts)
+	if slices.Contains(results, nil) {
 		r.readShards(ctx, r.table.Load(), requests, results, snapshot)
 	}
 	return results
 }
 
-// passBarrier waits for a fresh head. It also sets those of results that it can read in the meantime.
-func (r *Router) passBarrier(
-	ctx context.Context,
-	requests []*pb.ReadRequest,
-	results []*pb.ReadResult,
+// askLogAndCopies reads the parts of early, and sets early.log. With isFresh it returns a fresh head or an error.
+func (r *Router) askLogAndCopies(
+	ctx context.Context, table *routingTable, early *earlyReads, isFresh bool,
 ) (partition.Head, error) {
-	round, err := r.config.Barrier.Start()
-	if err != nil {
+	if !isFresh && len(early.queries) == 0 {
+		r.executeParts(ctx, table, early.parts)
+		return partition.Head{}, nil
+	}
+	round, answerIndex, err := r.config.Barrier.Start(barrier.Request{IsFresh: isFresh, Queries: early.queries})
+	// Even without a quorum, a copy can answer for a snapshot that it has applied.
+	r.executeParts(ctx, table, early.parts)
+	if err != nil || (!isFresh && !slices.ContainsFunc(early.parts, (*readPart).isBehind)) {
 		return partition.Head{}, err
 	}
-	speculation := r.ReadSpeculatively(ctx, requests)
-	fresh, err := round.AwaitHead(ctx)
-	if err == nil && speculation != nil {
-		speculation.Confirm(ctx, fresh, results)
+	if !isFresh {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, logGraceTimeout)
+		defer cancel()
 	}
-	return fresh, err
+	early.log.answerIndex = answerIndex
+	if early.log.Result, err = round.Await(ctx); err == nil {
+		r.observeHead(early.log.Head)
+	}
+	return early.log.Head, err
 }
 
 // getKnownHeadFor is getKnownHead, but takes no lock if all requests are fresh.

@@ -24,7 +24,7 @@ type Cluster interface {
 type LocalShards interface {
 	// GetStore returns nil while the storage engine is being opened or replaced.
 	GetStore() *shard.Store
-	// ReadParts serves requests that each lie within one shard and carry a MinSequence.
+	// ReadParts serves requests that each lie within one shard, as in clusterpb.ShardReads.
 	ReadParts(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult
 	// ReadImmediately is ReadParts, but returns nil if that might block.
 	ReadImmediately(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult
@@ -48,6 +48,8 @@ type Router struct {
 	table    atomic.Pointer[routingTable]
 	latency  latencyMeter
 	hedges   hedgeBudget
+	// lastHead is nil, or the highest head that the log has named to this router.
+	lastHead atomic.Pointer[partition.Head]
 }
 
 // New returns a Router for the current view of config.Cluster.
@@ -74,9 +76,24 @@ func (r *Router) getKnownHead() partition.Head {
 		local = partition.Head{Sequence: position.Sequence, Version: position.Version}
 	}
 	if local.Sequence > known.Sequence {
-		return local
+		known = local
+	}
+	if last := r.lastHead.Load(); last != nil && isAfter(*last, known) {
+		return *last
 	}
 	return known
+}
+
+// isAfter orders committed batches, also those of different histories.
+func isAfter(head, other partition.Head) bool {
+	return head.Version > other.Version || (head.Version == other.Version && head.Sequence > other.Sequence)
+}
+
+// observeHead lets the second read of a transaction do without a barrier. If two calls race, either head may stay.
+func (r *Router) observeHead(head partition.Head) {
+	if last := r.lastHead.Load(); last == nil || isAfter(head, *last) {
+		r.lastHead.Store(new(head))
+	}
 }
 
 // PrefersSeparateReads reports whether reads of different nodes should not share a call of Read. The call

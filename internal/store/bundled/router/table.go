@@ -60,6 +60,22 @@ func newRoutingTable(view *membership.View, previous map[*membership.Peer]*forwa
 	return r
 }
 
+// findCopy returns the index of the best copy of a shard outside the bit set triedCopies, or -1. It avoids suspects while
+// it can.
+func (r *routingTable) findCopy(shardIndex int, triedCopies uint64, now time.Time) int {
+	selected := -1
+	for index, target := range r.copies[shardIndex] {
+		if triedCopies&(1<<index) != 0 {
+			continue
+		} else if !target.IsSuspect(now) {
+			return index
+		} else if selected < 0 {
+			selected = index
+		}
+	}
+	return selected
+}
+
 func (r *routingTable) getBestLag(assignment *clusterpb.Shard) int64 {
 	bestLag := int64(membership.LagReplaying)
 	for _, report := range r.FindCopies(topology.GetHolders(assignment.Placement), assignment.Extent) {

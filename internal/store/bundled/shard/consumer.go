@@ -26,13 +26,12 @@ func (d *Store) consumeBatches() error {
 		}
 	}
 	reader.Close()
-	return d.consumeWithFilters()
+	return d.consumeDeliveries()
 }
 
-// consumeWithFilters reads batches on a second goroutine, so that speculative reads get their
-// filters without waiting for storage.
-func (d *Store) consumeWithFilters() error {
-	reader := d.config.Feed.NewStorageReader(d.applied.GetValue(), d.demand)
+// consumeDeliveries receives and decompresses the batches of a sharded layout on a second goroutine.
+func (d *Store) consumeDeliveries() error {
+	reader := d.config.Feed.NewStorageReader(d.applied.GetValue())
 	defer reader.Close()
 	ctx, cancel := context.WithCancel(d.ctx)
 	chunks := make(chan feed.Delivery, maxReadAheadChunks)
@@ -46,9 +45,6 @@ func (d *Store) consumeWithFilters() error {
 			var delivery feed.Delivery
 			if delivery, readErr = reader.ReadDelivery(ctx, d.copies.Load().applied); readErr != nil {
 				return
-			}
-			for index := range delivery.Batches {
-				d.filters.Add(&delivery.Batches[index])
 			}
 			select {
 			case chunks <- delivery:

@@ -17,7 +17,7 @@ import (
 )
 
 // A Store follows one history. When a forced recovery starts another, the Store makes a checkpoint and ends, which
-// drops the batches, entries and filters that it has read ahead. The next one checks that the new history continues
+// drops the batches and entries that it has read ahead. The next one checks that the new history continues
 // its position.
 
 // errNewHistory ends a Store whose engine is opened again unchanged.

@@ -98,7 +98,6 @@ func (m *Manager) GetStore() *Store { return m.data.Load() }
 func (m *Manager) ExpireWaits(now time.Time) {
 	if data := m.data.Load(); data != nil {
 		data.applied.Expire(now)
-		data.filters.Published.Expire(now)
 	}
 }
 
@@ -147,7 +146,7 @@ func (m *Manager) getEngineOptions() engine.Options {
 // runEngine returns the error that ended the engine. With mustSkipLog, the engine is empty and
 // starts at the head of the log.
 func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
-	d := &Store{config: &m.config, joiner: m.config.Feed.NewJoiner(), demand: m.config.Feed.NewDemand()}
+	d := &Store{config: &m.config, joiner: m.config.Feed.NewJoiner()}
 	defer d.joiner.Close()
 	d.receivedRanges = make(chan *clusterpb.SharedRanges, maxReceivedFrames)
 	d.ctx, d.cancel = context.WithCancelCause(ctx)
@@ -163,7 +162,6 @@ func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	defer func() {
 		m.data.Store(nil)
 		d.applied.Close()
-		d.filters.Published.Close()
 		if closeErr := d.engine.Close(); closeErr != nil {
 			slog.Warn("cannot close storage", "error", closeErr)
 		}

@@ -74,6 +74,22 @@ func (d *Store) Read(
 	return result
 }
 
+// readPart is Read for a router. Without a MinSequence, request waits for no batch: if the engine has not passed its
+// version, the result is of the last batch, and names that.
+func (d *Store) readPart(ctx context.Context, request *pb.ReadRequest, timeout time.Duration) *pb.ReadResult {
+	if request.MinSequence == nil && request.Version != nil && request.SnapshotId == 0 &&
+		!d.hasPassedVersion(*request.Version) {
+		latest := &pb.ReadRequest{
+			Keys: request.Keys, Scan: request.Scan, Summarize: request.Summarize, MaxBytes: request.MaxBytes,
+			IsMemoryOnly: request.IsMemoryOnly, Timeout: request.Timeout,
+		}
+		if result := d.Read(ctx, latest, 0, 0); result.Version <= *request.Version {
+			return result
+		}
+	}
+	return d.Read(ctx, request, request.GetMinSequence(), timeout)
+}
+
 // hasPassedVersion reports whether the engine has every batch of the snapshot at version. Only the
 // batches of a restore write rows without raising the version.
 func (d *Store) hasPassedVersion(version uint64) bool {
@@ -81,8 +97,7 @@ func (d *Store) hasPassedVersion(version uint64) bool {
 	return position.Version > version || (position.Version == version && position.RestoreTime == 0)
 }
 
-// ReadParts serves requests that each lie within one shard and carry a MinSequence. Those that need the disk read
-// it concurrently.
+// ReadParts serves requests that each lie within one shard. Those that need the disk read it concurrently.
 func (m *Manager) ReadParts(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult {
 	results, missIndexes := m.readMemory(ctx, requests)
 	m.readMisses(ctx, requests, results, missIndexes)
@@ -102,7 +117,7 @@ func (m *Manager) ReadImmediately(ctx context.Context, requests []*pb.ReadReques
 	}
 	results := make([]*pb.ReadResult, len(requests))
 	for index, request := range requests {
-		results[index] = data.Read(ctx, newMemoryRequest(request), request.GetMinSequence(), 0)
+		results[index] = data.readPart(ctx, newMemoryRequest(request), 0)
 		if store.IsCacheMiss(results[index]) && !request.IsMemoryOnly {
 			return nil
 		}
@@ -161,7 +176,7 @@ func (m *Manager) readPart(ctx context.Context, request *pb.ReadRequest, timeout
 	if data == nil {
 		return store.NewFailedResult(errNotHeld)
 	}
-	return data.Read(ctx, request, request.GetMinSequence(), timeout)
+	return data.readPart(ctx, request, timeout)
 }
 
 // resultLimit keeps the results of one frame within maxResultBytes.

@@ -37,10 +37,6 @@ type Store struct {
 	loss atomic.Pointer[clusterpb.Loss]
 	// applied follows the sequence of the engine.
 	applied waitlist.List
-	// filters is fed while the layout is sharded.
-	filters partition.FilterHistory
-	// demand tells the source of the batches what is awaited in applied and filters.
-	demand *feed.Demand
 	// recovery is the last one at the time at which the consumer started, or nil.
 	recovery *pb.Recovery
 	// startSequence is the last batch at the time at which the consumer started.
@@ -90,24 +86,12 @@ func (d *Store) loadCopies() (*copySet, *clusterpb.Loss) {
 // GetEngine returns the storage engine, which is closed when d is replaced.
 func (d *Store) GetEngine() *engine.Engine { return d.engine }
 
-// GetFilters returns the write filters of the latest batches. It is empty unless the layout is sharded.
-func (d *Store) GetFilters() *partition.FilterHistory { return &d.filters }
-
-// AwaitFilters waits until the result of GetFilters has reached sequence.
-func (d *Store) AwaitFilters(ctx context.Context, sequence uint64, timeout time.Duration) error {
-	return d.awaitSequence(ctx, &d.filters.Published, sequence, timeout)
-}
+// GetAppliedSequence returns the last batch that the engine has.
+func (d *Store) GetAppliedSequence() uint64 { return d.applied.GetValue() }
 
 // awaitApplied waits until the engine has the batch with sequence.
 func (d *Store) awaitApplied(ctx context.Context, sequence uint64, timeout time.Duration) error {
-	return d.awaitSequence(ctx, &d.applied, sequence, timeout)
-}
-
-func (d *Store) awaitSequence(ctx context.Context, list *waitlist.List, sequence uint64, timeout time.Duration) error {
-	if list.GetValue() < sequence {
-		d.demand.Request(sequence)
-	}
-	return list.WaitFor(ctx, sequence, timeout)
+	return d.applied.WaitFor(ctx, sequence, timeout)
 }
 
 // GetExtents returns the complete copies. The caller must not modify them.

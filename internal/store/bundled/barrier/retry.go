@@ -1,0 +1,95 @@
+package barrier
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+)
+
+// probeTimeout, plus two round trips, is the wait after which a round makes further attempts beside its first.
+const probeTimeout = 40 * time.Millisecond
+
+var errProbeTimeout = txn.ErrUnavailable.Withf("the commit log has not answered a probe within %s", probeTimeout)
+
+// retryRound finishes round, whose first probe has failed with err or is late. It repeats the probe, and meanwhile asks
+// the other replicas in turn to make one.
+func (b *Quorum) retryRound(round *Round, err error) {
+	if !round.isFresh {
+		// Its reads can wait for their copies instead.
+		round.finish(Result{}, err)
+		return
+	}
+	// A process with a replica learns of a new leader first, so its nodes gain nothing by leaving it.
+	timeout := timing.AttemptTimeout
+	if local := b.replicas.GetReplica(0); local != nil && local.IsCurrent() {
+		timeout = timing.RequestTimeout
+	}
+	ctx, cancel := context.WithTimeout(b.ctx, timeout)
+	defer cancel()
+	if round.mayForward {
+		go b.forwardRound(ctx, round)
+	}
+	var leader membership.Leader
+	var failure chan error
+	var probeTime time.Time
+	ticker := time.NewTicker(timing.MinRetryDelay)
+	defer ticker.Stop()
+	for {
+		if view := b.getView(); view.GetLeader(0) != leader || time.Since(probeTime) >= timing.ResponseTimeout {
+			result := make(chan error, 1)
+			leader, failure, probeTime = view.GetLeader(0), result, time.Now()
+			b.startProbe(round, view, true, func(err error) { result <- err })
+		}
+		select {
+		case <-round.done:
+			return
+		case <-ctx.Done():
+			round.finish(Result{}, txn.ErrUnavailable.Withf("no quorum of the commit log answered within %s: %v", timeout, err))
+			return
+		case <-ticker.C:
+		}
+		select {
+		case err = <-failure:
+			probeTime = time.Time{}
+		default:
+		}
+	}
+}
+
+// forwardRound asks the followers in turn for a fresh head, until one has it or ctx ends. Their answer has no writes.
+func (b *Quorum) forwardRound(ctx context.Context, round *Round) {
+	for attempt := 0; ; attempt++ {
+		view := b.getView()
+		leader := view.GetLeader(0)
+		followers := slices.DeleteFunc(view.FindSources(0), func(source *membership.Peer) bool { return source == leader.Peer })
+		if len(followers) > 0 && !leader.IsLocal {
+			if head, err := fetchForwardedHead(ctx, followers[attempt%len(followers)]); err == nil {
+				round.finish(Result{Head: head}, nil)
+				return
+			}
+		}
+		if !wakeup.Sleep(ctx, timing.MinRetryDelay) {
+			return
+		}
+	}
+}
+
+func fetchForwardedHead(ctx context.Context, follower *membership.Peer) (partition.Head, error) {
+	caller := follower.GetLink(membership.LinkControl)
+	if caller == nil {
+		return partition.Head{}, membership.ErrNoLeader
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.ResponseTimeout+2*follower.GetRoundTrip())
+	defer cancel()
+	var head clusterpb.Head
+	err := caller.Call(ctx, transport.TypeBarrier, nil, &head)
+	return partition.Head{Sequence: head.Sequence, Version: head.Version}, err
+}

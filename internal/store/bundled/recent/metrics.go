@@ -1,0 +1,6 @@
+package recent
+
+import "github.com/seqkv/seqkv/internal/metrics"
+
+var indexStarts = metrics.NewCounter("seqkv_store_recent_index_starts_total",
+	"Times that the index of recent writes started empty: for a first query, or because it fell behind.")
