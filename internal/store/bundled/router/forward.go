@@ -28,6 +28,7 @@ type forwarder struct {
 	readLatency atomic.Int64
 	// appliedSequence is the batch of the peer's last answer to an early part.
 	appliedSequence atomic.Uint64
+	link linkChecker
 
 	mutex sync.Mutex
 	// calls wait for the next frame.
@@ -100,6 +101,7 @@ func (f *forwarder) sendCalls(calls []*partCall) {
 		// Only the link's receiving goroutine gets here without an error.
 		if latency := time.Since(start); err == nil {
 			forwardDuration.Observe(latency.Seconds())
+			f.link.observeReply(f.peer, latency)
 			f.readLatency.Add((int64(min(latency, timing.ResponseTimeout)) - f.readLatency.Load()) / 64)
 		}
 		shared.receiveHits(results, err, reads.MissReplyId)

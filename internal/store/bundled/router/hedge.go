@@ -124,7 +124,7 @@ func (r *Router) executeParts(ctx context.Context, table *routingTable, parts []
 		case <-timer.C:
 			e.hedgeCalls()
 			// Thousands of reads can wait for cold copies, and a fixed interval would take a quarter of the CPU.
-			timer.Reset(max(silentHedgeDelay, time.Since(start)/2))
+			timer.Reset(time.Since(start) / 4)
 		case <-ctx.Done():
 		}
 	}

@@ -33,11 +33,18 @@ type routingTable struct {
 // newRoutingTable takes the forwarders of the peers that remain from previous.
 func newRoutingTable(view *membership.View, previous map[*membership.Peer]*forwarder) *routingTable {
 	r := &routingTable{View: view, forwarders: make(map[*membership.Peer]*forwarder, len(view.Peers))}
+	bestRoundTrip := timing.AttemptTimeout
+	for _, p := range view.Peers {
+		if roundTrip := p.GetRoundTrip(); roundTrip > 0 {
+			bestRoundTrip = min(bestRoundTrip, roundTrip)
+		}
+	}
 	for _, p := range view.Peers {
 		r.forwarders[p] = previous[p]
 		if previous[p] == nil {
 			r.forwarders[p] = &forwarder{peer: p}
 		}
+		r.forwarders[p].link.maxRoundTrip.Store(int64(bestRoundTrip + slowLinkMargin))
 	}
 	if view.Topology == nil {
 		return r
@@ -60,14 +67,14 @@ func newRoutingTable(view *membership.View, previous map[*membership.Peer]*forwa
 	return r
 }
 
-// findCopy returns the index of the best copy of a shard outside the bit set triedCopies, or -1. It avoids suspects while
-// it can.
+// findCopy returns the index of the best copy of a shard outside the bit set triedCopies, or -1. It avoids suspects and slow
+// links while it can.
 func (r *routingTable) findCopy(shardIndex int, triedCopies uint64, now time.Time) int {
 	selected := -1
 	for index, target := range r.copies[shardIndex] {
 		if triedCopies&(1<<index) != 0 {
 			continue
-		} else if !target.IsSuspect(now) {
+		} else if target == nil || (!target.IsSuspect(now) && !r.forwarders[target].link.isSlow.Load()) {
 			return index
 		} else if selected < 0 {
 			selected = index
