@@ -8,7 +8,7 @@ const (
 	// minimumSampleCount is the number of round trips after which Pacing forgets half of those that define the idle path.
 	minimumSampleCount = 4096
 	// queueingDivisor is the ratio of the queueing delay of a path to the interval between its messages.
-	queueingDivisor = 2
+	queueingDivisor = 3
 )
 
 // Pacing derives the interval between the messages of one sender from their round trips. The cost of a path is mostly

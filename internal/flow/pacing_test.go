@@ -17,7 +17,7 @@ func TestPacingFollowsTheQueueAndForgetsAFormerPath(t *testing.T) {
 		return pacing.GetInterval(10).Seconds()
 	}
 	require.InEpsilon(t, 0.001, observe(100, 10*time.Millisecond), 0.01)
-	require.InEpsilon(t, 0.005, observe(100, 20*time.Millisecond), 0.01)
+	require.InEpsilon(t, 0.005, observe(100, 25*time.Millisecond), 0.01)
 	require.InEpsilon(t, 0.001, observe(100, 10*time.Millisecond), 0.01)
 	require.InEpsilon(t, 0.002, observe(2*minimumSampleCount, 20*time.Millisecond), 0.01)
 }

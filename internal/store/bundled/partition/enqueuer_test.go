@@ -47,7 +47,7 @@ func TestQueueOnThePathReducesBlocks(t *testing.T) {
 	rate, maxWait := measurePacing(t, func(elapsed time.Duration) time.Duration {
 		return min(4*time.Millisecond+elapsed/4, 16*time.Millisecond)
 	})
-	require.InDelta(t, int(time.Second/(6*time.Millisecond)), rate, 10)
+	require.InDelta(t, int(time.Second/(4*time.Millisecond)), rate, 10)
 	require.LessOrEqual(t, maxWait, maxBlockInterval)
 }
 
