@@ -39,6 +39,8 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 		"size below which a shard is not split, unless it serves one key per second for each 16 KiB of it")
 	flags.Var((*byteSize)(&config.PartitionRate), "partition-rate",
 		"bytes of transactions per second for which the cluster keeps one queue partition open")
+	flags.IntVar(&config.RelayCount, "relay-stores", bundled.DefaultRelayCount,
+		"number of stores that take nodes; the others only store shards")
 	return func(_ context.Context, settings storeSettings) (store.Backend, error) {
 		switch {
 		case config.Dir == "" || len(config.Peers) == 0:
@@ -49,6 +51,8 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 			return nil, newUsageError("--balance-interval is %s, expected a positive duration", config.BalanceInterval)
 		case len(config.Zone) > maxZoneBytes || !utf8.ValidString(config.Zone):
 			return nil, newUsageError("--zone is %q, expected at most %d bytes of UTF-8", config.Zone, maxZoneBytes)
+		case config.RelayCount <= 0:
+			return nil, newUsageError("--relay-stores is %d, expected 1 or more", config.RelayCount)
 		case config.ScrubInterval <= 0:
 			return nil, newUsageError("--scrub-interval is %s, expected a positive duration", config.ScrubInterval)
 		}

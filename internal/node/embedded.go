@@ -91,7 +91,7 @@ func (e *Embedded) GetCandidate(isAvoided bool) *pb.Candidate {
 		// The lowest rank makes a holder hand over, but leaves a sequencer if there is no other candidate.
 		priority, placement = min(priority, 1), pb.Candidate_PLACEMENT_UNSPECIFIED
 	}
-	if e.isShutDown || e.view == nil || e.config.Log.Now() == 0 {
+	if e.isShutDown || e.view == nil || e.view.IsStorageOnly || e.config.Log.Now() == 0 {
 		priority = 0
 	}
 	if previous := e.candidate; priority != previous.Priority || placement != previous.Placement {

@@ -3035,7 +3035,9 @@ type Announcement struct {
 	LossCount uint64           `protobuf:"varint,3,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
 	Status    *SequencerStatus `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
 	// The sender pushes the verdicts for the relays of hosts on this link too. From protocol version 6.
-	IsForwarding  bool `protobuf:"varint,5,opt,name=is_forwarding,json=isForwarding,proto3" json:"is_forwarding,omitempty"`
+	IsForwarding bool `protobuf:"varint,5,opt,name=is_forwarding,json=isForwarding,proto3" json:"is_forwarding,omitempty"`
+	// The relay has no nodes, so the next announcement comes later. From protocol version 6.
+	IsPaced       bool `protobuf:"varint,6,opt,name=is_paced,json=isPaced,proto3" json:"is_paced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3101,6 +3103,13 @@ func (x *Announcement) GetStatus() *SequencerStatus {
 func (x *Announcement) GetIsForwarding() bool {
 	if x != nil {
 		return x.IsForwarding
+	}
+	return false
+}
+
+func (x *Announcement) GetIsPaced() bool {
+	if x != nil {
+		return x.IsPaced
 	}
 	return false
 }
@@ -3671,14 +3680,15 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"node_count\x18\x03 \x01(\rR\tnodeCount\x1aA\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
-	"\x0econflict_count\x18\x02 \x01(\x04R\rconflictCount\"\xbd\x01\n" +
+	"\x0econflict_count\x18\x02 \x01(\x04R\rconflictCount\"\xd8\x01\n" +
 	"\fAnnouncement\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x19\n" +
 	"\brelay_id\x18\x02 \x01(\x06R\arelayId\x12\x1d\n" +
 	"\n" +
 	"loss_count\x18\x03 \x01(\x04R\tlossCount\x126\n" +
 	"\x06status\x18\x04 \x01(\v2\x1e.seqkv.wire.v1.SequencerStatusR\x06status\x12#\n" +
-	"\ris_forwarding\x18\x05 \x01(\bR\fisForwarding\"\xae\x01\n" +
+	"\ris_forwarding\x18\x05 \x01(\bR\fisForwarding\x12\x19\n" +
+	"\bis_paced\x18\x06 \x01(\bR\aisPaced\"\xae\x01\n" +
 	"\vRelayReport\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\x06R\arelayId\x12B\n" +
 	"\bversions\x18\x02 \x03(\v2&.seqkv.wire.v1.SequencerStatus.VersionR\bversions\x12@\n" +

@@ -985,6 +985,7 @@ func (m *Announcement) CloneVT() *Announcement {
 	r.LossCount = m.LossCount
 	r.Status = m.Status.CloneVT()
 	r.IsForwarding = m.IsForwarding
+	r.IsPaced = m.IsPaced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2436,6 +2437,9 @@ func (this *Announcement) EqualVT(that *Announcement) bool {
 		return false
 	}
 	if this.IsForwarding != that.IsForwarding {
+		return false
+	}
+	if this.IsPaced != that.IsPaced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5175,6 +5179,16 @@ func (m *Announcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPaced {
+		i--
+		if m.IsPaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsForwarding {
 		i--
 		if m.IsForwarding {
@@ -6471,6 +6485,9 @@ func (m *Announcement) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsForwarding {
+		n += 2
+	}
+	if m.IsPaced {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -13579,6 +13596,26 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsForwarding = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20995,6 +21032,26 @@ func (m *Announcement) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsForwarding = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

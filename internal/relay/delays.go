@@ -32,8 +32,8 @@ func (r *queueReport) getWarnings() []string {
 func (s *Server) measureQueues(ctx context.Context) {
 	idleBody := new(flow.Delays).EncodeReport()
 	lastBody, idleTime := idleBody, time.Now()
-	for wakeup.Sleep(ctx, flow.Interval) {
-		delays := s.backend.MeasureQueues()
+	for delays := (flow.Delays{}); s.awaitMeasurement(ctx, delays[flow.StoreCPU]); {
+		delays = s.backend.MeasureQueues()
 		delays[flow.Sequencer] = s.verdicts.GetSequencerDelay()
 		delays.SetMetrics()
 		body := delays.EncodeReport()
@@ -45,6 +45,14 @@ func (s *Server) measureQueues(ctx context.Context) {
 			lastBody = body
 		}
 	}
+}
+
+// awaitMeasurement returns false once ctx has ended. A store without nodes measures rarely while it has spare CPU.
+func (s *Server) awaitMeasurement(ctx context.Context, cpuDelay time.Duration) bool {
+	if s.view.Load().GetIsStorageOnly() && cpuDelay < time.Millisecond {
+		return s.awaitTick(ctx, flow.Interval)
+	}
+	return wakeup.Sleep(ctx, flow.Interval)
 }
 
 // writeQueueReport buffers the report if the node does not have it. It then shares the packet of the next answer.

@@ -52,6 +52,8 @@ type Server struct {
 	lastPreferred time.Time
 	// hasBarrierFailed says that the last freshness barrier of watchBarrier failed.
 	hasBarrierFailed atomic.Bool
+	// streamCount is the number of streams whose keepalives depend on hasBarrierFailed.
+	streamCount atomic.Int32
 
 	// requestGate admits large requests, and readGate reads with large results.
 	requestGate, readGate *lane.Gate
@@ -134,17 +136,19 @@ func (s *Server) Run(ctx context.Context) {
 	for _, loop := range s.loops {
 		tasks.Go(func() { loop.run(ctx) })
 	}
-	ticker := time.NewTicker(timing.TickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			s.tickArbiter(ctx)
-			s.updateAvoidance(time.Now())
-		}
+	for s.awaitTick(ctx, timing.TickInterval) {
+		s.tickArbiter(ctx)
+		s.updateAvoidance(time.Now())
 	}
+}
+
+// awaitTick waits for the next multiple of interval, or of timing.MaintenanceInterval in a store that takes no nodes.
+// It returns false once ctx has ended.
+func (s *Server) awaitTick(ctx context.Context, interval time.Duration) bool {
+	if s.view.Load().GetIsStorageOnly() {
+		interval = timing.MaintenanceInterval
+	}
+	return wakeup.SleepUntilTick(ctx, interval)
 }
 
 func (s *Server) updateAvoidance(now time.Time) {
@@ -164,9 +168,13 @@ func (s *Server) isBackendAvoided() bool {
 	return s.backend.CheckReady() != nil
 }
 
-// watchBarrier maintains hasBarrierFailed until ctx ends.
+// watchBarrier maintains hasBarrierFailed until ctx ends. A ready store without streams runs no barriers.
 func (s *Server) watchBarrier(ctx context.Context) {
-	for wakeup.Sleep(ctx, timing.HeartbeatInterval) {
+	for s.awaitTick(ctx, timing.HeartbeatInterval) {
+		if view := s.view.Load(); s.streamCount.Load() == 0 && (!s.isAvoided.Load() || view == nil || view.IsStorageOnly) {
+			s.hasBarrierFailed.Store(view == nil)
+			continue
+		}
 		attemptContext, cancel := context.WithTimeout(ctx, timing.LinkTimeout)
 		s.hasBarrierFailed.Store(s.passBarrier(attemptContext) != nil)
 		cancel()
@@ -207,6 +215,10 @@ func (s *Server) tickArbiter(ctx context.Context) {
 			s.arbiter.AddCandidate(candidate)
 			s.localCandidate = candidate
 		}
+	}
+	if s.view.Load().GetIsStorageOnly() {
+		// Its state of the lease is too old.
+		return
 	}
 	updates, offer := s.arbiter.Tick(time.Since(s.start))
 	for _, update := range updates {

@@ -157,6 +157,8 @@ func startStream[M wire.Message](s *session, request wire.Frame, run func(contex
 
 // sendKeepalives skips an interval in which other frames were sent, as hasSent reports.
 func (s *session) sendKeepalives(ctx context.Context, hasSent func() bool) {
+	s.server.streamCount.Add(1)
+	defer s.server.streamCount.Add(-1)
 	ticker := time.NewTicker(timing.HeartbeatInterval)
 	defer ticker.Stop()
 	for {

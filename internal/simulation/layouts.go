@@ -132,6 +132,20 @@ var layouts = map[string]layout{
 	},
 }
 
+// digestLayouts run only if they are named.
+var digestLayouts = map[string]layout{
+	"digests": {
+		storeCount: 7, replicaCount: 3, partitionCount: 1, initFlags: []string{"--split-keys", splitKeys},
+		storeFlags:  slices.Concat(shortLogFlags, []string{"--relay-stores", "4"}),
+		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition, setReplicas},
+	},
+	"digests-dedicated-log": {
+		storeCount: 8, replicaCount: 3, partitionCount: 1, initFlags: []string{"--dedicated-log", "--split-keys", splitKeys},
+		storeFlags:  slices.Concat(shortLogFlags, []string{"--relay-stores", "3"}),
+		extraFaults: []Fault{splitAndMove, splitAndMove},
+	},
+}
+
 // knownIssueLayouts run only if they are named, because they are expected to fail.
 var knownIssueLayouts = map[string]layout{
 	"default-rebuild-delay": {
@@ -149,8 +163,10 @@ func (c *Config) selectLayout() (layout, []Fault, error) {
 	names := slices.Sorted(maps.Keys(layouts))
 	name := cmp.Or(c.Layout, names[c.Seed%uint64(len(names))])
 	shape, ok := layouts[name]
-	if !ok {
-		shape, ok = knownIssueLayouts[name]
+	for _, named := range []map[string]layout{digestLayouts, knownIssueLayouts} {
+		if !ok {
+			shape, ok = named[name]
+		}
 	}
 	shape.name = name
 	if !ok {

@@ -22,6 +22,10 @@ const (
 	maxBacklogBytes = 16 << 20
 	// maxStatusAge is the time for which announcements share one status.
 	maxStatusAge = timing.TickInterval
+	// With more than maxUnpacedStores store processes, those without nodes and without a log get an announcement per
+	// pacedInterval.
+	maxUnpacedStores = 9
+	pacedInterval    = timing.StallTimeout
 )
 
 // Publisher is the sequencer's part of the verdict path. It pushes one frame per batch on each link to a relay. While
@@ -34,9 +38,9 @@ type Publisher struct {
 
 	mutex    sync.Mutex
 	isActive bool
-	// addresses are those of the store processes.
-	addresses []string
-	relays    map[uint64]*relayLink
+	// addresses are those of the store processes, and logAddresses of those among them that have the commit log.
+	addresses, logAddresses []string
+	relays                  map[uint64]*relayLink
 	// leaderAddress is that of the leader of the commit log, or "".
 	leaderAddress string
 	// forwardingLink, which may be nil, takes the verdicts for the relays that have no link.
@@ -71,7 +75,7 @@ func NewPublisher(endpoint *wire.Endpoint, origin uint64, getStatus func() *pb.S
 func (p *Publisher) ObserveView(view *pb.View) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.addresses, p.leaderAddress = store.ListAddresses(view), getLeaderAddress(view)
+	p.addresses, p.logAddresses, p.leaderAddress = store.ListAddresses(view), view.LogAddresses, getLeaderAddress(view)
 	p.selectForwardingLink()
 	p.reconcileLinks()
 }
@@ -169,7 +173,7 @@ func (p *Publisher) runLink(ctx context.Context, link *relayLink, newAnnouncemen
 		announcement := newAnnouncement()
 		p.mutex.Lock()
 		announcement.RelayId, announcement.IsForwarding = report.RelayId, link == p.forwardingLink
-		announcement.LossCount += link.lossCount
+		announcement.LossCount, announcement.IsPaced = announcement.LossCount+link.lossCount, p.isPaced(link)
 		p.mutex.Unlock()
 		link.Start(wire.Frame{Type: store.TypeAnnounce}, announcement, func(frame wire.Frame, err error) {
 			if reply := (&pb.RelayReport{}); err == nil && link.Parse(frame, reply) == nil {
@@ -177,11 +181,25 @@ func (p *Publisher) runLink(ctx context.Context, link *relayLink, newAnnouncemen
 			}
 		})
 		link.Flush()
-		if !wakeup.Wait(ctx, link.Context().Done(), timing.CommitHeartbeatInterval) || link.Context().Err() != nil {
+		if !wakeup.Wait(ctx, link.Context().Done(), getAnnouncementInterval(announcement)) || link.Context().Err() != nil {
 			break
 		}
 	}
 	return nil
+}
+
+// isPaced requires p.mutex.
+func (p *Publisher) isPaced(link *relayLink) bool {
+	report := link.report.Load()
+	return len(p.addresses) > maxUnpacedStores && !link.isHost() && link.Version >= wire.ClusterVersion6 &&
+		report != nil && len(report.Versions) == 0 && !slices.Contains(p.logAddresses, link.address)
+}
+
+func getAnnouncementInterval(announcement *pb.Announcement) time.Duration {
+	if announcement.IsPaced {
+		return pacedInterval
+	}
+	return timing.CommitHeartbeatInterval
 }
 
 func (p *Publisher) addLink(relayID uint64, link *relayLink) (isAdded bool) {

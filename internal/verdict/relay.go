@@ -167,7 +167,8 @@ func (r *Relay) announceState() {
 		}
 	}
 	var state linkState
-	if latest != nil && time.Since(latest.lastReceive) < silenceTimeout {
+	if latest != nil && time.Since(latest.lastReceive) <
+		silenceTimeout+getAnnouncementInterval(latest.announcement)-timing.CommitHeartbeatInterval {
 		state = linkState{
 			source: latest, lossCount: latest.announcement.LossCount + latest.malformedCount,
 			isForwarding: latest.announcement.IsForwarding,

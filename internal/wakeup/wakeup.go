@@ -30,7 +30,12 @@ func Wait(ctx context.Context, channel <-chan struct{}, timeout time.Duration) b
 // SleepUntilTick waits until the next multiple of interval on the wall clock, and returns false once ctx has ended.
 // Loops that poll with it share one wake-up of their process.
 func SleepUntilTick(ctx context.Context, interval time.Duration) bool {
-	return Sleep(ctx, interval-time.Duration(time.Now().UnixNano())%interval)
+	return WaitUntilTick(ctx, nil, interval)
+}
+
+// WaitUntilTick is SleepUntilTick, but also returns after a notification on channel.
+func WaitUntilTick(ctx context.Context, channel <-chan struct{}, interval time.Duration) bool {
+	return Wait(ctx, channel, interval-time.Duration(time.Now().UnixNano())%interval)
 }
 
 // Sleep waits for duration. It returns false once ctx has ended.

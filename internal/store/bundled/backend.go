@@ -135,7 +135,7 @@ func (b *Backend) createParts() {
 		Endpoint: config.Endpoint, Cluster: b.cluster, Replicas: b.replicas,
 		CommitTopology: b.commitLog.CommitTopology, RebuildDelay: config.RebuildDelay,
 		MeasureUsage: b.shards.MeasureUsage, BalanceInterval: config.BalanceInterval,
-		MinShardBytes: config.MinShardBytes, PartitionRate: config.PartitionRate,
+		MinShardBytes: config.MinShardBytes, PartitionRate: config.PartitionRate, RelayCount: config.RelayCount,
 	})
 }
 

@@ -21,6 +21,7 @@ const (
 	DefaultBalanceInterval   = time.Second
 	DefaultMinShardBytes     = 32 << 20
 	DefaultPartitionRate     = 80 << 20
+	DefaultRelayCount        = 24
 
 	defaultMemoryBytes = 1 << 30
 	// defaultMinLogAge covers the conflict window, which a new sequencer reads from the log.
@@ -67,6 +68,8 @@ type Config struct {
 	MinShardBytes int64
 	// PartitionRate is the enqueued bytes per second for which the cluster keeps one queue partition open.
 	PartitionRate int64
+	// RelayCount is the number of stores that take nodes. The others are storage only.
+	RelayCount int
 
 	// minLogAge is the age below which records are never truncated, and truncationPointBytes the
 	// distance between possible truncation points.
@@ -92,6 +95,7 @@ func (c *Config) applyDefaults() {
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
 	c.BalanceInterval = cmp.Or(c.BalanceInterval, DefaultBalanceInterval)
 	c.PartitionRate = cmp.Or(c.PartitionRate, DefaultPartitionRate)
+	c.RelayCount = cmp.Or(c.RelayCount, DefaultRelayCount)
 	c.MinShardBytes = cmp.Or(c.MinShardBytes, DefaultMinShardBytes)
 	c.logIndexBytes = cmp.Or(c.logIndexBytes, c.MemoryBytes/8)
 	c.minLogAge = cmp.Or(c.minLogAge, defaultMinLogAge)

@@ -2,7 +2,6 @@ package bundled
 
 import (
 	"log/slog"
-	"maps"
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -66,7 +65,14 @@ func (b *Backend) isTopologyConfirmed() bool {
 	if local := b.replicas.GetReplica(0); local != nil && local.Log.CheckReady() == nil {
 		return true
 	}
-	return slices.ContainsFunc(slices.Collect(maps.Values(b.cluster.GetView().Reports)), membership.IsReady)
+	offeredVersion := b.cluster.GetOfferedTopology().GetVersion()
+	for _, report := range b.cluster.GetView().Reports {
+		// A report can precede its topology.
+		if membership.IsReady(report) && report.TopologyVersion <= offeredVersion {
+			return true
+		}
+	}
+	return false
 }
 
 // describeMissingFiles returns why this process is not ready, if it lacks its identity file or a log of layout.

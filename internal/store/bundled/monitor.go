@@ -18,11 +18,11 @@ import (
 const originRenewalInterval = time.Minute
 
 // runMonitor collects this process's report from its parts and gives them the resulting view, at
-// least once per membership.TickInterval. It never blocks on a disk or on the network.
+// each tick of the tracker. It never blocks on a disk or on the network.
 func (b *Backend) runMonitor() {
 	var leaderSince time.Time
 	var clusterVersion uint32
-	for wakeup.Wait(b.ctx, b.monitorSignal, membership.TickInterval) {
+	for b.cluster.AwaitNextPass(b.ctx, b.monitorSignal) {
 		now, layout := time.Now(), b.cluster.GetTopology()
 		if version := b.cluster.GetState().GetClusterVersion(); version != clusterVersion {
 			// A finalization changes the identity file.
@@ -35,7 +35,9 @@ func (b *Backend) runMonitor() {
 		report := b.buildReport(now, layout)
 		view := b.cluster.BuildView(layout, report, b.replicas.GetKnownLeader)
 		// In this order, a process whose view says that it is ready also routes by that view.
-		b.router.UpdateTable(view)
+		if !view.HasSameRevision(b.cluster.GetView()) {
+			b.router.UpdateTable(view)
+		}
 		b.enqueuer.UpdateAdmission(view)
 		b.cluster.PublishView(view)
 		b.commitLog.Tick(now)
@@ -87,7 +89,7 @@ func (b *Backend) startClock(now, leaderSince time.Time) time.Time {
 func (b *Backend) runPlacement() {
 	identity, mayHaveObsoleteLogs := &identityKeeper{Backend: b}, true
 	isCopy, markTime := b.directory.IsCopy(), time.Time{}
-	for wakeup.Wait(b.ctx, b.placementSignal, timing.MaintenanceInterval) {
+	for wakeup.WaitUntilTick(b.ctx, b.placementSignal, timing.MaintenanceInterval) {
 		b.directory.MeasureUsage()
 		isConfirmed, err := identity.adoptTopology()
 		if err != nil {

@@ -45,7 +45,9 @@ func NewRelayBackend(
 		Endpoint: endpoint, Service: transport.RelayServiceName, Seeds: seeds, Clock: &b.clock,
 		LossDelay: DefaultRebuildDelay,
 		OnView: func(view *membership.View) {
-			b.router.UpdateTable(view)
+			if !view.HasSameRevision(b.cluster.GetView()) {
+				b.router.UpdateTable(view)
+			}
 			b.enqueuer.UpdateAdmission(view)
 			b.enqueuer.Tick(time.Now())
 		},

@@ -58,11 +58,11 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 		case transport.TypeChange:
 			err = b.controller.ServeChange(b.ctx, conn, frame)
 		case transport.TypeDescribe:
-			// A store sends this only to a store that it is adding. A command advertises no address.
+			// A store sends this to an empty store only if it is adding that. A command advertises no address.
 			if conn.Peer.Address != "" {
-				b.cluster.SelectCluster(conn.Peer.ClusterId)
+				b.cluster.AcceptInvitation(conn.Peer)
 			}
-			conn.Reply(frame, b.cluster.GetView().Describe(), nil)
+			conn.Reply(frame, b.cluster.FetchExactView(b.ctx).Describe(), nil)
 		case transport.TypeRecover:
 			err = b.serveRecover(conn, frame)
 		default:

@@ -14,8 +14,8 @@ import (
 const maxWarnings = 16
 
 // GetStatus implements store.Backend. It answers from the latest reports.
-func (b *Backend) GetStatus(context.Context) *pb.StoreStatus {
-	view, decision := b.cluster.GetView(), b.enqueuer.GetAdmission()
+func (b *Backend) GetStatus(ctx context.Context) *pb.StoreStatus {
+	view, decision := b.cluster.FetchExactView(ctx), b.enqueuer.GetAdmission()
 	status := &pb.StoreStatus{
 		Backend: "bundled", ClusterId: view.Topology.GetClusterId(), Leader: view.GetLeader(0).Name,
 		State: b.cluster.GetState(), QueueDepth: decision.QueueDepth,

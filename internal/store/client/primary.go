@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -254,8 +255,11 @@ func (c *Client) verifyLink(l *link) (*pb.View, error) {
 }
 
 func (c *Client) isResponsive(l *link) bool {
-	_, err := c.verifyLink(l)
-	return err == nil
+	view, err := c.verifyLink(l)
+	if err == nil && view.IsStorageOnly {
+		l.isLeaving.Store(true)
+	}
+	return err == nil && !view.IsStorageOnly
 }
 
 func (c *Client) adoptPrimary(primary *link, view *pb.View) {
@@ -281,6 +285,8 @@ type search struct {
 	finish    context.CancelCauseFunc
 	start     time.Time
 	addresses []string
+	// redirects, if set, replaces addresses with the relays that a store without nodes has named.
+	redirects atomic.Pointer[[]string]
 	next      atomic.Uint64
 	// failures lets the next prober start early.
 	failures chan struct{}
@@ -336,7 +342,8 @@ func (s *search) runProber(existing *link) {
 		return
 	}
 	for delay := time.Millisecond; s.ctx.Err() == nil; delay = timing.DoubleRetryDelay(delay) {
-		address := s.addresses[(s.next.Add(1)-1)%uint64(len(s.addresses))]
+		addresses := *cmp.Or(s.redirects.Load(), &s.addresses)
+		address := addresses[(s.next.Add(1)-1)%uint64(len(addresses))]
 		ctx, cancel := context.WithTimeout(s.ctx, timing.StallTimeout+4*delay)
 		l, err := s.client.dial(ctx, address)
 		cancel()
@@ -359,6 +366,11 @@ func (s *search) probeLink(l *link) bool {
 			!wakeup.Sleep(s.ctx, timing.MinResponseTimeout) {
 			return false
 		}
+	}
+	if view.IsStorageOnly && len(view.StoreAddresses) > 0 {
+		s.redirects.Store(new(orderAddresses(view.StoreAddresses, view.StorePenalties, s.client.preference)))
+		s.startNextProber()
+		return false
 	}
 	if view.IsAvoided && l != s.client.primary.Load() {
 		// A process that is ready gets the chance to answer first.

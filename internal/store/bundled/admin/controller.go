@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,6 +50,8 @@ type ControllerConfig struct {
 	MinShardBytes   int64
 	// PartitionRate is the enqueued bytes per second for which one partition suffices.
 	PartitionRate int64
+	// RelayCount is the number of processes that take nodes.
+	RelayCount int
 }
 
 // Controller commits new topologies: those that an Operator requests, and those that follow from reports.
@@ -77,6 +80,7 @@ func (c *Controller) Run(ctx context.Context) {
 			continue
 		}
 		next := leader.planTopology(ctx, view)
+		c.assignRoles(next, view)
 		if next.EqualVT(view.Topology) {
 			continue
 		}
@@ -84,6 +88,13 @@ func (c *Controller) Run(ctx context.Context) {
 		if err != nil && !errors.Is(err, partition.ErrTopologyChanged) && ctx.Err() == nil {
 			slog.Warn("cannot change topology", "version", next.Version, "error", err)
 		}
+	}
+}
+
+// assignRoles completes a change of next.
+func (c *Controller) assignRoles(next *clusterpb.Topology, view *membership.View) {
+	if !c.requiresMesh() {
+		topology.AssignRoles(next, c.config.RelayCount, func(name string) bool { return slices.Contains(view.Lost, name) })
 	}
 }
 
@@ -110,7 +121,7 @@ func (c *Controller) describeProcesses(
 	addresses []string,
 ) (processes []*clusterpb.Process, layout *clusterpb.Topology, err error) {
 	for _, address := range addresses {
-		description, err := NewOperator(c.config.Endpoint, []string{address}).Describe(ctx)
+		description, err := NewOperator(c.config.Endpoint, []string{address}).describeFirst(ctx)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -160,6 +171,7 @@ func (c *Controller) ServeInit(ctx context.Context, conn *wire.Conn, frame wire.
 	if err != nil {
 		return err
 	}
+	topology.AssignRoles(layout, c.config.RelayCount, func(string) bool { return false })
 	local := c.config.Replicas.GetReplica(0)
 	if existing == nil && local != nil {
 		for _, address := range request.Addresses {
@@ -202,7 +214,7 @@ func (c *Controller) awaitJoiner(ctx context.Context, address string) (*clusterp
 
 // checkDiskSpace returns an error if the disk of the process at address is full.
 func (c *Controller) checkDiskSpace(ctx context.Context, address string) error {
-	description, err := NewOperator(c.config.Endpoint, []string{address}).Describe(ctx)
+	description, err := NewOperator(c.config.Endpoint, []string{address}).describeFirst(ctx)
 	if err == nil && description.Reports[0].IsDiskFull {
 		return txn.ErrInvalidArgument.Withf("the store at %s has a full disk, so it can take no copies", address)
 	}
@@ -252,8 +264,16 @@ func (c *Controller) ServeChange(ctx context.Context, conn *wire.Conn, frame wir
 		if next == nil {
 			return membership.ErrNotInitialized
 		}
+		for _, process := range added {
+			// A new process takes nodes only if there are too few relays.
+			process.IsStorageOnly = next.UsesDigests
+		}
 		if err := planChange(next, added, &request, c.config.Cluster.GetView()); err != nil {
 			return err
+		}
+		c.assignRoles(next, c.config.Cluster.GetView())
+		if c.config.Cluster.GetState().GetClusterVersion() >= wire.ClusterVersion6 {
+			topology.MarkBalancing(next, added, &request)
 		}
 		err := c.commitTopology(ctx, next)
 		if !errors.Is(err, partition.ErrTopologyChanged) || !wakeup.Sleep(ctx, membership.TickInterval) {

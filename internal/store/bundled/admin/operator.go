@@ -89,9 +89,8 @@ func (o *Operator) Change(ctx context.Context, request *clusterpb.ChangeRequest)
 	return layout.Version, err
 }
 
-// Describe returns one process's view of the cluster: that of the first to answer, or if that is outdated, the
-// latest that any has.
-func (o *Operator) Describe(ctx context.Context) (*clusterpb.Description, error) {
+// describeLatest returns the view of the first process to answer, or if that is outdated, the latest that any has.
+func (o *Operator) describeLatest(ctx context.Context) (*clusterpb.Description, error) {
 	latest, err := o.describeFirst(ctx)
 	if err != nil || len(o.addresses) == 1 || !isOutdated(latest) {
 		return latest, err

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/timing"
@@ -18,13 +19,14 @@ const (
 )
 
 // MayHideFailure reports whether a voter may have failed before requestTime, a cluster time, although a still counts
-// it. The local report and those of processes without a running clock have no time.
+// it. The local report and those of processes without a running clock have no time. Nor has a forwarded one, which
+// is as recent as the reports of the log replicas.
 func (a Availability) MayHideFailure(requestTime int64) bool {
 	for name, report := range a.Reports {
 		isUndecided := func(replica *clusterpb.ReplicaReport) bool {
 			return replica.IsDiskStalled && a.isVoterCurrent(name, replica.Partition)
 		}
-		if (report.Time != 0 && report.Time < requestTime+linkDetectionDelay.Microseconds()) ||
+		if (report.Time != 0 && report.Time < requestTime+(linkDetectionDelay+a.getPacingDelay()).Microseconds()) ||
 			slices.ContainsFunc(report.Replicas, isUndecided) {
 			return true
 		}
@@ -37,5 +39,10 @@ func (a Availability) EstimateTime() (latest int64) {
 	for _, report := range a.Reports {
 		latest = max(latest, report.Time)
 	}
-	return latest + timing.HeartbeatInterval.Microseconds()
+	return latest + (timing.HeartbeatInterval + a.getPacingDelay()).Microseconds()
+}
+
+// getPacingDelay returns by how much a report may be older than in a mesh.
+func (a Availability) getPacingDelay() time.Duration {
+	return getReportInterval(a.Topology.GetUsesDigests()) - timing.HeartbeatInterval
 }

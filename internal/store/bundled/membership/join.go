@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/timing"
@@ -25,8 +26,14 @@ func (t *Tracker) mayJoin(p *Peer, layout *clusterpb.Topology) bool {
 	return t.observer != nil || topology.FindProcess(layout, t.name).GetAddress() == t.config.Address
 }
 
-// SelectCluster makes an empty store join the cluster with clusterID, which may be empty, and no other.
-func (t *Tracker) SelectCluster(clusterID string) {
+// AcceptInvitation is called when the store that has sent hello is about to add this one to its cluster.
+func (t *Tracker) AcceptInvitation(hello *pb.Hello) {
+	t.selectCluster(hello.ClusterId)
+	t.inviterAddress.Store(&hello.Address)
+}
+
+// selectCluster makes an empty store join the cluster with clusterID, which may be empty, and no other.
+func (t *Tracker) selectCluster(clusterID string) {
 	if clusterID != "" && t.config.Endpoint.GetClusterID() == "" {
 		t.config.Endpoint.SetClusterID(clusterID)
 	}
@@ -44,7 +51,7 @@ func (t *Tracker) selectSeedCluster() {
 		}
 		if name := findNameAt(layout, t.config.Address); name == t.name ||
 			(name == "" && 2*t.countSeeds(layout) > len(t.peers)) {
-			t.SelectCluster(layout.ClusterId)
+			t.selectCluster(layout.ClusterId)
 			return
 		}
 		unjoinedClusterLog.Do(func() {

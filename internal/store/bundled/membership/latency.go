@@ -7,8 +7,6 @@ import (
 	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/bundled/topology"
-	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -21,8 +19,8 @@ const (
 	// With a round trip below the minimum, a timer would cost more than the packets that it saves.
 	minCoalescingInterval = 500 * time.Microsecond
 	MaxCoalescingInterval = 4 * time.Millisecond
-	// maxEchoAge is the age up to which a report is echoed, and an echo replaces a ping.
-	maxEchoAge = 2 * timing.HeartbeatInterval
+	// maxEchoIntervals is the age, in report intervals, up to which a report is echoed, and an echo replaces a ping.
+	maxEchoIntervals = 2
 )
 
 var (
@@ -82,10 +80,10 @@ func (m *roundTripMeter) addEcho(roundTrip time.Duration) {
 }
 
 // tick sets the statistics for further round trips, and sends a ping on link unless there are echoes.
-func (m *roundTripMeter) tick(link *wire.Caller, stats wire.LinkStats) {
+func (m *roundTripMeter) tick(link *wire.Caller, stats wire.LinkStats, reportInterval time.Duration) {
 	m.mutex.Lock()
 	m.stats = stats
-	hasEchoes := time.Since(m.lastEchoTime) < maxEchoAge
+	hasEchoes := time.Since(m.lastEchoTime) < maxEchoIntervals*reportInterval
 	m.mutex.Unlock()
 	if hasEchoes {
 		return
@@ -106,7 +104,8 @@ func (p *Peer) getEchoTime() int64 {
 	if p == nil {
 		return 0
 	}
-	if last := p.report.Load(); last != nil && last.SendTime != 0 && time.Since(last.time) < maxEchoAge {
+	if last := p.report.Load(); last != nil && last.SendTime != 0 &&
+		time.Since(last.time) < maxEchoIntervals*getReportInterval(last.IsPaced) {
 		return last.SendTime + time.Since(last.time).Nanoseconds()
 	}
 	return 0
@@ -125,14 +124,16 @@ func (t *Tracker) AddLatencyToReport(report *clusterpb.Report, now time.Time) {
 	stores := []health.Store{{}}
 	for name, p := range view.Peers {
 		if view.IsLive(name) {
+			stores = append(stores, view.describeStore(view.Reports[name]))
+		}
+		if view.IsLive(name) && p.links.Load() != nil {
 			linkDelays = append(linkDelays, time.Duration(p.delay.Load()))
 			medianDelays = append(medianDelays, time.Duration(p.medianDelay.Load()))
-			stores = append(stores, describeStore(view.Topology, view.Reports[name]))
 		}
 	}
 	report.Delay = health.GetLowerMedian(linkDelays).Microseconds()
 	report.MedianDelay = health.GetLowerMedian(medianDelays).Microseconds()
-	stores[0] = describeStore(view.Topology, report)
+	stores[0] = view.describeStore(report)
 	report.Penalty = t.penalty.Update(now, stores)
 	report.StalledPeers = view.stalledPeers
 	t.readFaults.update(view, report, now)
@@ -148,9 +149,9 @@ func (t *Tracker) AddLatencyToReport(report *clusterpb.Report, now time.Time) {
 	penaltyGauge.Set(float64(report.Penalty))
 }
 
-func describeStore(layout *clusterpb.Topology, report *clusterpb.Report) health.Store {
+func (v *View) describeStore(report *clusterpb.Report) health.Store {
 	store := health.Store{Name: report.Name, Delay: GetDelay(report)}
-	if report.Lag != LagReplaying && !topology.FindProcess(layout, report.Name).GetIsLogOnly() {
+	if report.Lag != LagReplaying && !v.processes[report.Name].GetIsLogOnly() {
 		store.ServesReads, store.Lag = true, time.Duration(report.Lag)*time.Microsecond
 		store.ReadLatency = time.Duration(report.ReadLatency) * time.Microsecond
 	}

@@ -8,11 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
 func TestEchoExcludesTimeBetweenReports(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const maxEchoAge = maxEchoIntervals * timing.HeartbeatInterval
 		tracker, peer := NewTracker(Config{Endpoint: &wire.Endpoint{}}), &Peer{}
 		peer.SetReport(&clusterpb.Report{})
 		require.Zero(t, peer.getEchoTime(), "protocol version 4 has no send time")

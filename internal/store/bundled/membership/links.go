@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -16,51 +15,24 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// ConnectPeers keeps links to the processes of topology. The seeds are used only while
-// no other is reachable, because they may be other addresses of the same processes. The links
-// close when ctx ends.
-func (t *Tracker) ConnectPeers(ctx context.Context, layout *clusterpb.Topology) {
-	var addresses []string
-	hasLivePeer := false
-	storeNames := make(map[string]string, len(layout.GetProcesses()))
-	for _, process := range layout.GetProcesses() {
-		storeNames[process.Address] = process.Name
-		if process.Name != t.name {
-			addresses = append(addresses, process.Address)
-			hasLivePeer = hasLivePeer || (t.peers[process.Address] != nil && t.peers[process.Address].isLive())
+// runSubscription keeps the links to p open until ctx ends.
+func (t *Tracker) runSubscription(ctx context.Context, p *Peer) {
+	for delay := time.Duration(0); wakeup.Sleep(ctx, delay); {
+		err := t.connectPeer(ctx, p)
+		if delay = timing.SlowPollInterval; t.GetView().IsStorageOnly() {
+			delay = PacedReportInterval
 		}
-	}
-	t.config.Endpoint.SetStoreNames(storeNames)
-	t.selectSeedCluster()
-	if !hasLivePeer {
-		addresses = append(addresses, t.config.Seeds...)
-	}
-	for _, address := range addresses {
-		if t.peers[address] == nil && address != t.config.Address {
-			t.peers[address] = t.startPeer(ctx, address)
-		}
-	}
-	for address, p := range t.peers {
-		if !slices.Contains(addresses, address) {
-			p.stop()
-			delete(t.peers, address)
+		if errors.Is(err, txn.ErrIncompatible) {
+			slog.Warn("store peer is incompatible", "address", p.Address, "error", err)
+			delay = timing.PersistentRetryDelay
 		}
 	}
 }
 
-func (t *Tracker) startPeer(ctx context.Context, address string) *Peer {
-	ctx, stop := context.WithCancel(ctx)
-	p := &Peer{Address: address, stop: stop}
-	t.tasks.Go(func() {
-		for delay := time.Duration(0); wakeup.Sleep(ctx, delay); {
-			delay = timing.SlowPollInterval
-			if err := t.connectPeer(ctx, p); errors.Is(err, txn.ErrIncompatible) {
-				slog.Warn("store peer is incompatible", "address", address, "error", err)
-				delay = timing.PersistentRetryDelay
-			}
-		}
-	})
-	return p
+func (t *Tracker) dialPeer(ctx context.Context, p *Peer) (*wire.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.AttemptTimeout)
+	defer cancel()
+	return t.config.Endpoint.Dial(ctx, p.Address, t.service)
 }
 
 // connectPeer returns when a link fails or the peer is silent.
@@ -71,9 +43,7 @@ func (t *Tracker) connectPeer(ctx context.Context, p *Peer) error {
 	dialDuration, meter := timing.AttemptTimeout, &roundTripMeter{peer: p}
 	for kind := range links {
 		start := time.Now()
-		dialContext, cancelDial := context.WithTimeout(ctx, timing.AttemptTimeout)
-		conn, err := t.config.Endpoint.Dial(dialContext, p.Address, t.service)
-		cancelDial()
+		conn, err := t.dialPeer(ctx, p)
 		if err != nil {
 			return err
 		}
@@ -85,14 +55,21 @@ func (t *Tracker) connectPeer(ctx context.Context, p *Peer) error {
 	p.SetRoundTrip(dialDuration / 2)
 	p.links.Store(&links)
 	defer t.config.OnChange()
-	defer p.links.Store(nil)
+	// A later subscription may have its links already.
+	defer p.links.CompareAndSwap(&links, nil)
 	links[LinkControl].Send(wire.Frame{Type: transport.TypeSubscribe}, nil)
 	linkMeter := t.config.Endpoint.NewLinkMeter(links[LinkControl].Peer.Name)
 	// Several checks in a row, because after a pause of this process the reports are still unread.
-	var silentTime time.Duration
-	for silentTime <= timing.LinkTimeout/4 && wakeup.SleepUntilTick(ctx, timing.HeartbeatInterval) {
-		meter.tick(links[LinkControl], linkMeter.MeasureStats(time.Now()))
-		silentTime += timing.HeartbeatInterval
+	silentTime, interval := time.Duration(0), timing.HeartbeatInterval
+	for silentTime <= timing.LinkTimeout/4 && wakeup.SleepUntilTick(ctx, interval) {
+		// An observer reports no delay.
+		if t.observer == nil {
+			meter.tick(links[LinkControl], linkMeter.MeasureStats(time.Now()), interval)
+		}
+		silentTime += interval
+		if last := p.report.Load(); last != nil {
+			interval = getReportInterval(last.IsPaced)
+		}
 		if links[LinkControl].GetIdleTime() < timing.LinkTimeout*3/4 {
 			silentTime = 0
 		}
@@ -102,7 +79,8 @@ func (t *Tracker) connectPeer(ctx context.Context, p *Peer) error {
 
 func (t *Tracker) receiveReport(p *Peer, meter *roundTripMeter, conn *wire.Conn, frame wire.Frame) {
 	report := &clusterpb.Report{}
-	if frame.Type != transport.TypeReport || conn.Parse(frame, report) != nil {
+	// A frame of a closed connection must not follow those of the next, whose digests it would undo.
+	if conn.Context().Err() != nil || frame.Type != transport.TypeReport || conn.Parse(frame, report) != nil {
 		conn.Close()
 		return
 	}
@@ -117,8 +95,14 @@ func (t *Tracker) receiveReport(p *Peer, meter *roundTripMeter, conn *wire.Conn,
 	t.OfferState(report.State)
 	t.config.Clock.ObservePeer(report.Time, report.SteadyDuration, clustertime.GetPosition(report.State))
 	wasLive, previous := p.isLive(), p.report.Load()
-	p.SetReport(report)
-	if !wasLive || affectsRouting(previous.Report, report) {
+	var table digestTable
+	if previous != nil {
+		table = previous.digest
+	}
+	table, hasUrgentChange := table.applyDigest(report.Digest)
+	report.Topology, report.Digest = nil, nil
+	p.setReport(report, table)
+	if !wasLive || (hasUrgentChange && !report.IsPaced) || affectsRouting(previous.Report, report) {
 		t.config.OnChange()
 	}
 }

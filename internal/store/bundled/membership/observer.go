@@ -51,7 +51,7 @@ func NewObserver(config ObserverConfig) *Tracker {
 func (t *Tracker) RunObserver(ctx context.Context) {
 	defer t.Wait()
 	local := t.GetView().Local
-	for isRunning := true; isRunning; isRunning = wakeup.Wait(ctx, t.observer.signal, TickInterval) {
+	for isRunning := true; isRunning; isRunning = t.AwaitNextPass(ctx, t.observer.signal) {
 		layout := t.GetOfferedTopology()
 		t.topology.Store(layout)
 		t.ConnectPeers(ctx, layout)
@@ -69,8 +69,9 @@ func (t *Tracker) getObserverRank(layout *clusterpb.Topology) int {
 
 // estimateStoreTime returns the latest cluster time of a live peer, or zero.
 func (v *View) estimateStoreTime() (latest int64) {
-	for name := range v.Reports {
-		if received := v.Peers[name].report.Load(); received.Time != 0 {
+	for name, report := range v.Reports {
+		if report.Time != 0 {
+			received := v.Peers[name].report.Load()
 			latest = max(latest, received.Time+time.Since(received.time).Microseconds())
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/timing"
 )
 
@@ -33,17 +32,15 @@ type readFaults struct {
 // update sets the fields of report that follow from view and from report.TableReadLatency.
 func (f *readFaults) update(view *View, report *clusterpb.Report, now time.Time) {
 	var unreachableCount uint32
-	for _, shard := range view.Topology.GetShards() {
-		if !slices.ContainsFunc(shard.Placement.Members, view.IsLive) &&
-			!slices.ContainsFunc(shard.Placement.Leaving, view.IsLive) {
-			unreachableCount++
-		}
+	// A store without nodes has not tried the links to most copies.
+	if !view.IsStorageOnly() {
+		unreachableCount = view.countUnreachableShards()
+		report.UnreachableShardCount = &unreachableCount
 	}
-	report.UnreachableShardCount = &unreachableCount
 	hasBetterPeer := false
 	var peerLatencies []time.Duration
 	for name, peer := range view.Reports {
-		if name == report.Name || !IsReady(peer) || topology.FindProcess(view.Topology, name).GetIsLogOnly() {
+		if name == report.Name || !IsReady(peer) || view.processes[name].GetIsLogOnly() {
 			continue
 		}
 		hasBetterPeer = hasBetterPeer || (peer.TopologyVersion == report.TopologyVersion &&
@@ -57,6 +54,18 @@ func (f *readFaults) update(view *View, report *clusterpb.Report, now time.Time)
 		f.leaseBackoff.Start(now)
 	}
 	f.updateTables(report, peerLatencies, now)
+}
+
+func (v *View) countUnreachableShards() (count uint32) {
+	if len(v.Reports) == len(v.processes) {
+		return 0
+	}
+	for _, shard := range v.Topology.GetShards() {
+		if !slices.ContainsFunc(shard.Placement.Members, v.IsLive) && !slices.ContainsFunc(shard.Placement.Leaving, v.IsLive) {
+			count++
+		}
+	}
+	return count
 }
 
 // HasPeerWithSlowReads reports whether another process needs the table read latency of this one for a comparison.

@@ -2,46 +2,33 @@ package membership
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/codec"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// maxReportBacklogBytes is the unsent data at which reports to a subscriber are skipped.
-const maxReportBacklogBytes = 64 << 10
+const (
+	// PacedReportInterval replaces timing.HeartbeatInterval for the reports from and to a store that is storage only.
+	PacedReportInterval = timing.MaintenanceInterval
+	// maxReportBacklogBytes is the unsent data at which reports to a subscriber are skipped.
+	maxReportBacklogBytes = 64 << 10
+	// topologyRepeatDelay is the age from which every neighbor sends a topology to a store that lacks it.
+	topologyRepeatDelay = timing.StallTimeout
+)
 
-// PublishReport sends report to the subscribers if timing.HeartbeatInterval has passed or a change cannot wait.
-func (t *Tracker) PublishReport(now time.Time, report *clusterpb.Report, layout *clusterpb.Topology) {
-	previous := t.lastReport
-	if IsReady(report) != IsReady(previous) {
-		slog.Info("store health changed", "health", report.Health)
+func getReportInterval(isPaced bool) time.Duration {
+	if isPaced {
+		return PacedReportInterval
 	}
-	isChanged := affectsRouting(previous, report) || report.Health != previous.Health ||
-		report.TopologyVersion != previous.TopologyVersion ||
-		report.State.GetUpdateCount() != previous.State.GetUpdateCount()
-	// The pass that is due may come slightly early.
-	if isChanged || now.Sub(t.lastReportTime) >= timing.HeartbeatInterval-timing.TickInterval {
-		report := report.CloneVT()
-		reading := t.config.Clock.Read()
-		report.Time, report.SteadyDuration = reading.Time, reading.Steady.Microseconds()
-		t.broadcastReport(report, layout)
-		t.lastReport, t.lastReportTime = report, now
-	}
+	return timing.HeartbeatInterval
 }
-
-// Subscribe makes conn receive this process's reports until unsubscribe.
-func (t *Tracker) Subscribe(conn *wire.Conn) {
-	t.subscribers.add(conn)
-	t.config.OnChange()
-}
-
-// Unsubscribe accepts a conn that has not subscribed.
-func (t *Tracker) Unsubscribe(conn *wire.Conn) { t.subscribers.remove(conn) }
 
 // affectsRouting reports whether next differs from previous in a way that cannot wait for a tick.
 func affectsRouting(previous, next *clusterpb.Report) bool {
@@ -57,39 +44,107 @@ func affectsRouting(previous, next *clusterpb.Report) bool {
 	return false
 }
 
+// isUrgent reports whether next differs from previous in a way that cannot wait for PacedReportInterval.
+func isUrgent(previous, next *clusterpb.Report) bool {
+	return affectsRouting(previous, next) || previous.Readiness != next.Readiness
+}
+
+// subscriber is what one connection has been sent.
+type subscriber struct {
+	lastSendTime                   time.Time
+	topologyVersion, digestVersion uint64
+}
+
 // subscriberSet is the connections that receive this process's reports.
 type subscriberSet struct {
-	mutex sync.Mutex
-	// topologyVersions has the last version sent on each connection.
-	topologyVersions map[*wire.Conn]uint64
+	mutex  sync.Mutex
+	byConn map[*wire.Conn]*subscriber
 }
 
-func (s *subscriberSet) add(conn *wire.Conn) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.topologyVersions[conn] = 0
+// Subscribe makes conn receive this process's reports until Unsubscribe.
+func (t *Tracker) Subscribe(conn *wire.Conn) {
+	t.subscribers.mutex.Lock()
+	t.subscribers.byConn[conn] = &subscriber{}
+	t.subscribers.mutex.Unlock()
+	t.config.OnChange()
 }
 
-func (s *subscriberSet) remove(conn *wire.Conn) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.topologyVersions, conn)
+// Unsubscribe accepts a conn that has not subscribed.
+func (t *Tracker) Unsubscribe(conn *wire.Conn) {
+	t.subscribers.mutex.Lock()
+	defer t.subscribers.mutex.Unlock()
+	delete(t.subscribers.byConn, conn)
 }
 
-func (t *Tracker) broadcastReport(report *clusterpb.Report, layout *clusterpb.Topology) {
-	s, peers := &t.subscribers, t.GetView().Peers
-	frame := wire.Frame{Type: transport.TypeReport, Body: codec.AppendMessage(nil, report)}
+// listMemberAddresses returns the addresses of up to MaxConcurrentSeeds subscribers that are stores of a cluster.
+func (s *subscriberSet) listMemberAddresses() (addresses []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for conn, version := range s.topologyVersions {
-		if conn.GetBacklogBytes() > maxReportBacklogBytes {
+	for conn := range s.byConn {
+		if conn.Peer.ClusterId != "" && conn.Peer.Address != "" {
+			addresses = append(addresses, conn.Peer.Address)
+		}
+	}
+	slices.Sort(addresses)
+	return addresses[:min(len(addresses), MaxConcurrentSeeds)]
+}
+
+// PublishReport sends report to the subscribers whose interval has passed, or for which a change cannot wait. It
+// follows PublishView.
+func (t *Tracker) PublishReport(now time.Time, report *clusterpb.Report, layout *clusterpb.Topology) {
+	previous, plan, view := t.lastReport, t.getPlan(layout), t.GetView()
+	if t.lastReport = report; IsReady(report) != IsReady(previous) {
+		slog.Info("store health changed", "health", report.Health)
+	}
+	hasUrgentChange := isUrgent(previous, report) || report.TopologyVersion != previous.TopologyVersion
+	hasChange := report.Health != previous.Health || report.State.GetUpdateCount() != previous.State.GetUpdateCount()
+	forwardsReports := layout.GetUsesDigests() && topology.IsHolder(layout.Partitions[0].Placement, t.name)
+	var body []byte
+	var reportBytes int
+	t.subscribers.mutex.Lock()
+	defer t.subscribers.mutex.Unlock()
+	for conn, s := range t.subscribers.byConn {
+		name := conn.Peer.Name
+		isPaced := plan.isStorageOnly || plan.processes[name].GetIsStorageOnly()
+		interval := getReportInterval(isPaced).Nanoseconds()
+		isDue := hasUrgentChange || now.UnixNano()/interval != s.lastSendTime.UnixNano()/interval ||
+			now.Sub(s.lastSendTime).Nanoseconds() >= interval ||
+			(!isPaced && (hasChange || (forwardsReports && s.digestVersion < t.digest.urgentVersion)))
+		if !isDue || conn.GetBacklogBytes() > maxReportBacklogBytes {
 			continue
 		}
-		// Concatenated protobuf messages are merged.
-		addition := &clusterpb.Report{SendTime: t.readSendTime(), EchoTime: peers[conn.Peer.Name].getEchoTime()}
-		if version != layout.GetVersion() {
-			addition.Topology, s.topologyVersions[conn] = layout, layout.GetVersion()
+		if body == nil {
+			reading := t.config.Clock.Read()
+			// Concatenated protobuf messages are merged.
+			body = codec.AppendMessage(codec.AppendMessage(nil, report),
+				&clusterpb.Report{Time: reading.Time, SteadyDuration: reading.Steady.Microseconds()})
+			reportBytes = len(body)
 		}
-		conn.Send(frame, addition)
+		body, s.lastSendTime = body[:reportBytes], now
+		if forwardsReports {
+			body, s.digestVersion = t.digest.appendChanges(body, s.digestVersion), t.digest.version
+		} else {
+			s.digestVersion = 0
+		}
+		addition := &clusterpb.Report{SendTime: t.readSendTime(), EchoTime: view.Peers[name].getEchoTime(), IsPaced: isPaced}
+		if s.topologyVersion != layout.GetVersion() && (s.topologyVersion == 0 || t.needsTopology(view, name, now)) {
+			addition.Topology, s.topologyVersion = layout, layout.GetVersion()
+		}
+		conn.Send(wire.Frame{Type: transport.TypeReport, Body: body}, addition)
 	}
+}
+
+// needsTopology reports whether this process should now send its topology to the subscriber with name, to which it has
+// sent an earlier one. That of a large cluster has hundreds of kilobytes, so each store gets it from one neighbor first.
+func (t *Tracker) needsTopology(view *View, name string, now time.Time) bool {
+	layout, last := view.Topology, view.LastReports[name]
+	if !layout.GetUsesDigests() || last == nil {
+		return true
+	} else if last.TopologyVersion >= layout.Version {
+		return false
+	}
+	rank := slices.Index(layout.Processes, view.processes[name])
+	members := layout.Partitions[0].Placement.Members
+	return members[rank%len(members)] == t.name || now.Sub(t.plan.startTime) >= topologyRepeatDelay ||
+		last.TopologyVersion+1 < layout.Version
 }

@@ -34,11 +34,17 @@ type stallDetector struct {
 
 // findStalledPeers returns View.stalledPeers for v, which has its peers and reports.
 func (t *Tracker) findStalledPeers(v *View, now time.Time) (names []string) {
-	previous, stalledSequencer := t.stallDetectors, t.findStalledSequencer(v.Local, now)
+	if v.IsStorageOnly() {
+		return nil
+	}
+	previous, suspected := t.stallDetectors, []string{t.findStalledSequencer(v.Local, now)}
+	for _, report := range v.Reports {
+		suspected = append(suspected, report.StalledPeers...)
+	}
 	t.stallDetectors = make(map[*wire.Caller]*stallDetector, len(previous))
 	for _, process := range v.Topology.Processes {
 		name, link := process.Name, v.Peers[process.Name].GetLink(LinkEnqueue)
-		if link == nil {
+		if link == nil || process.IsStorageOnly {
 			continue
 		}
 		detector := previous[link]
@@ -46,7 +52,7 @@ func (t *Tracker) findStalledPeers(v *View, now time.Time) (names []string) {
 			detector = &stallDetector{link: link}
 		}
 		t.stallDetectors[link] = detector
-		detector.update(v, name, name == t.GetView().QueueLeader.Name, name == stalledSequencer, now)
+		detector.update(v, name, name == t.GetView().QueueLeader.Name, slices.Contains(suspected, name), now)
 		if detector.isStalled() {
 			names = append(names, name)
 		}
@@ -78,9 +84,9 @@ func (t *Tracker) findStalledSequencer(local *clusterpb.Report, now time.Time) (
 	return name
 }
 
-// update pings the peer with name if it gets the entries of this process and is silent, if it is the sequencer and does
-// not consume them, or to confirm the report of another process.
-func (d *stallDetector) update(view *View, name string, isQueueLeader, isStalledSequencer bool, now time.Time) {
+// update pings the peer with name if it gets the entries of this process and is silent, or if isSuspected: it is the
+// sequencer and does not consume them, or another process reports it.
+func (d *stallDetector) update(view *View, name string, isQueueLeader, isSuspected bool, now time.Time) {
 	isIdle := d.link.GetIdleTime() >= timing.ResponseTimeout
 	if d.isPingPending.Load() && isIdle && (view.IsLive(name) || d.isStalled()) {
 		// The limit keeps a pause of this process from counting.
@@ -93,7 +99,7 @@ func (d *stallDetector) update(view *View, name string, isQueueLeader, isStalled
 	case d.silence >= linkResetTimeout:
 		d.link.Close()
 	case d.isPingPending.Load() || time.Since(d.lastPingTime) < timing.StallTimeout:
-	case isStalledSequencer || view.countStalledSenders(name) > 0:
+	case isSuspected:
 		d.sendPing(make([]byte, paddedPingBytes))
 	case isIdle && isQueueLeader:
 		d.sendPing(nil)
@@ -113,18 +119,22 @@ func (d *stallDetector) isStalled() bool { return d.silence >= linkStallTimeout 
 // isStalled reports whether the entries that this process forwards do not reach the peer with name.
 func (v *View) isStalled(name string) bool { return slices.Contains(v.stalledPeers, name) }
 
-func (v *View) countStalledSenders(name string) (count int) {
-	for _, report := range v.Reports {
+// countStalledSenders also returns the number of live processes that could forward entries.
+func (v *View) countStalledSenders(name string) (count, senderCount int) {
+	for sender, report := range v.Reports {
 		if slices.Contains(report.GetStalledPeers(), name) {
 			count++
 		}
+		if !v.processes[sender].GetIsStorageOnly() {
+			senderCount++
+		}
 	}
-	return count
+	return count, senderCount
 }
 
 // IsUnableToReceive reports whether most of the other live processes, and at least two, cannot forward entries to the
 // process with name. One alone may have the fault itself.
 func (v *View) IsUnableToReceive(name string) bool {
-	count := v.countStalledSenders(name)
-	return count >= 2 && 2*count > len(v.Reports)-1
+	count, senderCount := v.countStalledSenders(name)
+	return count >= 2 && 2*count > senderCount-1
 }

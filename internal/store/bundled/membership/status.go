@@ -1,12 +1,16 @@
 package membership
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // DescribeMember returns the status of the process with name.
@@ -14,6 +18,8 @@ func (v *View) DescribeMember(name, address string) *pb.Member {
 	member := &pb.Member{Name: name, Address: address, Role: "storage", Health: unreachableDescription}
 	if v.Topology != nil && topology.IsHolder(v.Topology.Partitions[0].Placement, name) {
 		member.Role = "follower"
+	} else if v.hearsNoLogReplica() {
+		member.Health = "unknown, because no replica of the commit log is reachable"
 	}
 	report := v.Reports[name]
 	if name == v.Local.Name {
@@ -84,4 +90,39 @@ func (v *View) IsNeededForRebuild() bool {
 		}
 	}
 	return false
+}
+
+// FetchExactView returns the current view. It replaces the forwarded reports, whose measurements may be old, with those
+// of a log replica if one answers within timing.ResponseTimeout.
+func (t *Tracker) FetchExactView(ctx context.Context) *View {
+	view := t.GetView()
+	if !view.Topology.GetUsesDigests() || view.partitionHolders[t.name] {
+		return view
+	}
+	sources := view.FindSources(0)
+	if len(sources) == 0 {
+		return view
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.ResponseTimeout)
+	defer cancel()
+	var description clusterpb.Description
+	if link := sources[0].GetLink(LinkControl); link == nil ||
+		link.Call(ctx, transport.TypeDescribe, nil, &description) != nil {
+		return view
+	}
+	exact := *view
+	exact.Reports = maps.Clone(view.Reports)
+	for _, report := range description.Reports {
+		if view.IsLive(report.Name) && report.Name != t.name && !view.partitionHolders[report.Name] {
+			exact.Reports[report.Name] = report
+		}
+	}
+	return &exact
+}
+
+// hearsNoLogReplica reports whether this process depends on digests and gets none, so that it knows nothing of most
+// other processes.
+func (v *View) hearsNoLogReplica() bool {
+	return v.Topology.GetUsesDigests() && !v.partitionHolders[v.Local.Name] &&
+		!slices.ContainsFunc(topology.GetHolders(v.Topology.Partitions[0].Placement), v.IsLive)
 }

@@ -81,10 +81,10 @@ func (a Availability) isCopyCurrent(name string, shard *clusterpb.Shard) bool {
 	return hasRunningCopy(a.Reports[name], shard) && !a.isCopyStalled(name, shard)
 }
 
-// ListUnreachableNames returns the value of Report.UnreachableNames.
+// ListUnreachableNames returns the value of Report.UnreachableNames. With digests it has only holders of partitions.
 func (v *View) ListUnreachableNames() (names []string) {
 	for _, process := range v.Topology.GetProcesses() {
-		if !v.IsLive(process.Name) {
+		if !v.IsLive(process.Name) && (v.partitionHolders[process.Name] || !v.Topology.UsesDigests) {
 			names = append(names, process.Name)
 		}
 	}

@@ -14,8 +14,8 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// TickInterval is the longest time between two views, and so the resolution of waitlist.List timeouts
-// and of the storage lag.
+// TickInterval is the longest time between two views of a process that takes nodes or has work, and so the resolution of
+// waitlist.List timeouts and of the storage lag.
 const TickInterval = 50 * time.Millisecond
 
 // Config configures a tracker. The callbacks must not block.
@@ -23,7 +23,7 @@ type Config struct {
 	// Endpoint carries the links, and its Name identifies this process. Address is where peers reach it.
 	Endpoint *wire.Endpoint
 	Address  string
-	// Seeds are dialed while no process of the topology is live.
+	// Seeds are dialed while no neighbor is live.
 	Seeds []string
 	Clock *clustertime.Clock
 	// LossDelay is the absence after which no answer waits for a process any longer.
@@ -53,14 +53,21 @@ type Tracker struct {
 	view                      atomic.Pointer[View]
 	states                    statePublisher
 	subscribers               subscriberSet
-	isStopRequested           atomic.Bool
-	isShutdownStarted         atomic.Bool
-	isLeaseAvoided            atomic.Bool
+	// inviterAddress is that of the last call of AcceptInvitation, or nil.
+	inviterAddress    atomic.Pointer[string]
+	isStopRequested   atomic.Bool
+	isShutdownStarted atomic.Bool
+	isLeaseAvoided    atomic.Bool
 
-	peers          map[string]*Peer // By address.
+	peers map[string]*Peer // By address.
+	// connectedPlan is plan once the subscriptions are exactly its neighbors, and otherwise nil.
+	plan, connectedPlan *linkPlan
+	digest              digestSource
+	// passStart is when AwaitNextPass last returned.
+	passStart      time.Time
+	revisions      revisionCounter
 	stallDetectors map[*wire.Caller]*stallDetector
 	lastReport     *clusterpb.Report
-	lastReportTime time.Time
 	// lastQueueLeaderTime is when View.selectQueueLeader last found one.
 	lastQueueLeaderTime time.Time
 	penalty             health.Penalty
@@ -78,7 +85,8 @@ func NewTracker(config Config) *Tracker {
 		service:     transport.ServiceName,
 		startTime:   time.Now(),
 		states:      statePublisher{changed: make(chan struct{})},
-		subscribers: subscriberSet{topologyVersions: make(map[*wire.Conn]uint64)},
+		subscribers: subscriberSet{byConn: make(map[*wire.Conn]*subscriber)},
+		digest:      digestSource{entries: make(map[string]*digestEntry)},
 	}
 	t.view.Store(&View{Local: &clusterpb.Report{Name: t.name, Address: config.Address, Health: "starting"}})
 	return t
@@ -107,19 +115,19 @@ func (t *Tracker) GetTopology() *clusterpb.Topology { return t.topology.Load() }
 // GetOfferedTopology returns the newest known topology, which may be nil or not yet durable.
 func (t *Tracker) GetOfferedTopology() *clusterpb.Topology { return t.offeredTopology.Load() }
 
-// OfferTopology retains topology, which may be nil, if it is newer than the known one. It returns
-// false if topology is invalid or belongs to another cluster.
+// OfferTopology retains layout, which may be nil, if it is newer than the known one. It returns
+// false if layout belongs to another cluster, or is newer and invalid.
 func (t *Tracker) OfferTopology(layout *clusterpb.Topology) bool {
 	if layout == nil {
 		return true
 	}
 	for {
 		known := t.offeredTopology.Load()
-		if topology.Validate(layout) != nil || (known != nil && known.ClusterId != layout.ClusterId) {
-			return false
+		if known != nil && (known.ClusterId != layout.ClusterId || layout.Version <= known.Version) {
+			return known.ClusterId == layout.ClusterId
 		}
-		if layout.Version <= known.GetVersion() {
-			return true
+		if topology.Validate(layout) != nil {
+			return false
 		}
 		if t.offeredTopology.CompareAndSwap(known, layout.CloneVT()) {
 			t.config.Endpoint.SetClusterID(layout.ClusterId)

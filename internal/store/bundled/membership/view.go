@@ -47,6 +47,14 @@ type View struct {
 	// IsSharded reports that the topology has more processes for shards than copies of a shard.
 	IsSharded bool
 
+	// Revision changes with the topology and with any significant change of the reports, which may take
+	// PacedReportInterval unless it affects routing, and longer in a store without nodes. What follows from all shards is recomputed only then. It is zero
+	// in a mesh, where each view counts as changed.
+	Revision uint64
+
+	// processes and partitionHolders are those of the linkPlan.
+	processes        map[string]*clusterpb.Process
+	partitionHolders map[string]bool
 	// replicaLags has the current replicas that streams avoid.
 	replicaLags map[replicaKey]time.Duration
 	// stalledPeers is Report.StalledPeers.
@@ -60,35 +68,50 @@ func (t *Tracker) BuildView(
 	local *clusterpb.Report,
 	getKnownLeader func(partition uint32) consensus.Leader,
 ) *View {
+	count := len(layout.GetProcesses())
 	v := &View{
-		Topology: layout, Local: local, Peers: make(map[string]*Peer),
-		Reports: map[string]*clusterpb.Report{t.name: local}, LastReports: map[string]*clusterpb.Report{t.name: local},
+		Topology: layout, Local: local, Peers: make(map[string]*Peer, count),
+		Reports: make(map[string]*clusterpb.Report, count), LastReports: make(map[string]*clusterpb.Report, count),
 	}
-	if t.observer != nil {
-		clear(v.Reports)
-		clear(v.LastReports)
+	if t.observer == nil {
+		v.Reports[t.name], v.LastReports[t.name] = local, local
 	}
 	if layout == nil {
 		return v
 	} else if t.observer != nil {
 		v.Rank = t.getObserverRank(layout)
 	}
-	now, shardProcessCount := time.Now(), 0
-	reportTimes := map[string]time.Time{t.name: now}
+	now, plan, shardProcessCount := time.Now(), t.getPlan(layout), 0
+	v.processes, v.partitionHolders = plan.processes, plan.partitionHolders
+	reportTimes, tables := map[string]time.Time{t.name: now}, t.listDigestTables(plan)
 	for index, process := range layout.Processes {
 		if !process.IsLogOnly {
 			shardProcessCount++
 		}
-		p := t.peers[process.Address]
-		if process.Name == t.name {
+		name, p := process.Name, t.peers[process.Address]
+		if name == t.name {
 			v.Rank = index
-		} else if p != nil && p.GetName() == process.Name {
-			received := p.report.Load()
-			v.Peers[process.Name], v.LastReports[process.Name], reportTimes[process.Name] = p, received.Report, received.time
-			if p.isLive() {
-				v.Reports[process.Name] = v.LastReports[process.Name]
+		} else if p != nil {
+			selected, isLive := t.selectReport(plan, tables, p, name, now)
+			if selected.Report == nil {
+				continue
+			}
+			if v.LastReports[name] = selected.Report; p.GetName() == name {
+				v.Peers[name] = p
+			}
+			if isLive && v.Peers[name] != nil {
+				v.Reports[name] = selected.Report
+			}
+			if plan.partitionHolders[name] {
+				reportTimes[name] = selected.time
 			}
 		}
+	}
+	if layout.UsesDigests {
+		if plan.processes[t.name] != nil {
+			t.digest.observeReport(local, true)
+		}
+		v.Revision = t.revisions.update(t.GetView(), v, t.digest.version, now)
 	}
 	v.Lost = t.absences.listLost(v, now, t.config.LossDelay)
 	v.replicaLags = t.measureReplicaLags(v, now, reportTimes)
@@ -107,6 +130,9 @@ func (t *Tracker) BuildView(
 	v.IsQuorumUnreachable = !v.IsLive(v.Leaders[0].Name) && len(silent) >= topology.GetQuorum(layout)
 	return v
 }
+
+// IsStorageOnly reports whether the topology gives this process no nodes and no partition.
+func (v *View) IsStorageOnly() bool { return v.processes[v.Local.GetName()].GetIsStorageOnly() }
 
 // IsLive reports whether name is this process or a peer that was live when v was built.
 func (v *View) IsLive(name string) bool { return v.Reports[name] != nil }
@@ -155,7 +181,7 @@ func (v *View) selectQueueLeader() Leader {
 		}
 		openCount++
 		if report := v.Reports[candidate.Name]; report != nil && !report.IsDiskFull && !v.isStalled(candidate.Name) &&
-			!topology.FindProcess(v.Topology, candidate.Name).GetIsLogOnly() {
+			!v.processes[candidate.Name].GetIsLogOnly() {
 			if candidate.IsLocal {
 				return candidate
 			}
@@ -243,9 +269,9 @@ func (v *View) FindCopies(names []string, extent *clusterpb.Extent) (reports []*
 
 // describeLayout returns the part of a client's view that follows from v.
 func (v *View) describeLayout() *pb.View {
-	layout := &pb.View{IsSharded: v.IsSharded}
+	layout := &pb.View{IsSharded: v.IsSharded, IsStorageOnly: v.IsStorageOnly()}
 	for _, process := range v.Topology.GetProcesses() {
-		if !process.IsRemoving && !process.IsLogOnly {
+		if topology.TakesNodes(process) {
 			layout.StoreAddresses = append(layout.StoreAddresses, process.Address)
 			layout.StorePenalties = append(layout.StorePenalties, v.getNodePenalty(process.Name))
 		}

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -31,33 +32,48 @@ type Admission struct {
 	delays flow.Delays
 	// If not nil, the answers to enqueues. deleteRefusal is for the transactions that only delete.
 	TransactionRefusal, deleteRefusal, queryRefusal error
+
+	// view is that of the decision, and storePart the part of it that does not depend on the queue.
+	view      *membership.View
+	storePart *Admission
 }
 
-// decideAdmission derives the decision from the reports in view.
-func decideAdmission(view *membership.View) *Admission {
-	a := &Admission{}
+// updateAdmission derives the decision from the reports in view. It examines the shards only if they may have changed
+// since previous.
+func updateAdmission(previous *Admission, view *membership.View) *Admission {
 	if view.Topology == nil {
-		return a
+		return &Admission{}
 	}
-	a.delays[flow.Misses] = getMedianDelay(view, (*clusterpb.Report).GetMissDelay)
-	a.delays[flow.ClusterCPU] = getMedianDelay(view, (*clusterpb.Report).GetCpuDelay)
+	var storePart *Admission
+	if view.HasSameRevision(previous.view) {
+		storePart = previous.storePart
+	} else {
+		storePart = examineStores(view)
+	}
+	a := *storePart
+	a.view, a.storePart = view, storePart
 	var queueBytes uint64
 	for _, leader := range view.Leaders {
 		replica := topology.FindReplicaReport(view.Reports[leader.Name], leader.Partition)
 		a.QueueDepth, queueBytes = a.QueueDepth+replica.GetQueueDepth(), queueBytes+replica.GetQueueBytes()
 	}
 	if a.QueueDepth >= MaxQueueDepth || queueBytes >= maxQueueBytes {
-		a.TransactionRefusal = txn.ErrOverloaded.Withf(
+		var refusal error = txn.ErrOverloaded.Withf(
 			"queue has %d entries of %d bytes, limits are %d and %d; the request was not enqueued",
-			a.QueueDepth,
-			queueBytes,
-			MaxQueueDepth,
-			maxQueueBytes,
-		)
+			a.QueueDepth, queueBytes, MaxQueueDepth, maxQueueBytes)
+		a.TransactionRefusal, a.deleteRefusal = cmp.Or(a.TransactionRefusal, refusal), cmp.Or(a.deleteRefusal, refusal)
 		if a.QueueDepth >= MaxQueueDepth+queryAllowance {
-			a.queryRefusal = a.TransactionRefusal
+			a.queryRefusal = refusal
 		}
 	}
+	return &a
+}
+
+// examineStores returns the decision for an empty queue.
+func examineStores(view *membership.View) *Admission {
+	a := &Admission{}
+	a.delays[flow.Misses] = getMedianDelay(view, (*clusterpb.Report).GetMissDelay)
+	a.delays[flow.ClusterCPU] = getMedianDelay(view, (*clusterpb.Report).GetCpuDelay)
 	for _, shard := range view.Topology.Shards {
 		bestLag, lag := getLags(view, shard)
 		a.delays[flow.Apply] = max(a.delays[flow.Apply], bestLag)

@@ -93,7 +93,7 @@ func NewEnqueuer(
 
 // UpdateAdmission decides from view which further entries are refused.
 func (e *Enqueuer) UpdateAdmission(view *membership.View) {
-	decision := decideAdmission(view)
+	decision := updateAdmission(e.GetAdmission(), view)
 	e.admission.Store(decision)
 	queueDepth.Set(float64(decision.QueueDepth))
 }

@@ -162,6 +162,9 @@ func (s *Set) openReplica(ctx context.Context, partition uint32, layout *cluster
 		isRemote := func(placement *clusterpb.Placement) bool { return !topology.IsHolder(placement, s.name) }
 		replicaCount = len(slices.DeleteFunc(topology.GetPartitionPlacements(layout), isRemote))
 		seeds = topology.GetAddresses(layout, topology.GetHolders(layout.Partitions[partition].Placement))
+	} else if len(seeds) > membership.MaxConcurrentSeeds {
+		// The members of a group contact an empty one. Probes among hundreds of empty stores would saturate them.
+		seeds = nil
 	}
 	local := &Replica{
 		config: &s.config, partition: partition,

@@ -118,13 +118,17 @@ func (s *Set) RunTruncation(ctx context.Context, feeds *FeedRetention) {
 		if len(marks) == 0 || marks[len(marks)-1].state.Sequence != state.Sequence {
 			marks = append(marks, mark{time: time.Now(), state: state})
 		}
-		all, majority := topology.ComputeDurableSequences(view.Topology, view.LastReports)
+		replicas := s.GetReplicas()
+		// A process without a log has nothing to truncate, and need not examine every shard of a large cluster.
+		all, majority := state.Sequence, state.Sequence
+		if len(replicas) > 0 || !view.Topology.UsesDigests {
+			all, majority = topology.ComputeDurableSequences(view.Topology, view.LastReports)
+		}
 		maxTime := time.Now().Add(-s.config.MinLogAge)
 		var allDurable, majorityDurable *pb.State
 		if index := findMark(marks, majority, maxTime); index >= 0 {
 			majorityDurable = marks[index].state
 		}
-		replicas := s.GetReplicas()
 		limit := s.getRetentionLimit(replicas)
 		hold, holdIndex := feeds.updateHold(view, marks, limit, len(replicas))
 		if index := findMark(marks, all, maxTime); index >= 0 {

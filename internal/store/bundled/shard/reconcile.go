@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
@@ -33,13 +35,21 @@ func (d *Store) reconcileCopies(isRefilling bool) error {
 		return err
 	}
 	var bulk *engine.BulkState
+	// idleView is that of the last pass if no copy was missing in it, and idleTime its time.
+	var idleView *membership.View
+	var idleTime time.Time
 	for wakeup.SleepUntilTick(d.ctx, membership.TickInterval) {
-		layout := cluster.GetTopology()
+		layout, view := cluster.GetTopology(), cluster.GetView()
 		if d.config.mayBeOutdated(layout) {
 			// The newer topology may assign what this one does not.
 			continue
+		} else if view.HasSameRevision(idleView) && time.Since(idleTime) < timing.AttemptTimeout {
+			continue
 		}
-		plan := planCopies(d.config.Name, layout, cluster.GetView().Reports, d.GetExtents(), orphans)
+		plan := planCopies(d.config.Name, layout, view.Reports, d.GetExtents(), orphans)
+		if idleView, idleTime = view, time.Now(); len(plan.missing) > 0 {
+			idleView = nil
+		}
 		orphans = append(plan.orphans, d.prunePrefetch(layout.Shards, plan.kept, plan.missing)...)
 		if err := d.dropCopies(plan.kept, plan.dropped); err != nil {
 			return err

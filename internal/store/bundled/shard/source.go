@@ -52,6 +52,12 @@ func (c *Config) watchSource(
 	isUsable := func(source importSource) bool { return source.address == address && (wasSlow || !source.isSlow) }
 	go func() {
 		for wakeup.Sleep(ctx, membership.TickInterval) {
+			for _, p := range c.Cluster.GetView().Peers {
+				if p.Address == address {
+					// The digests do not show a fault between these two processes, but a link in use does.
+					p.GetLink(membership.LinkRead)
+				}
+			}
 			if !slices.ContainsFunc(c.findSources(extent), isUsable) {
 				cancel()
 			}

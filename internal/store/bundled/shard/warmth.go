@@ -73,10 +73,9 @@ func (d *Store) shareRanges(ranges []txn.Range) {
 		}
 	}
 	for _, process := range view.Topology.Processes {
-		link := view.Peers[process.Name].GetLink(membership.LinkRead)
 		for part := range slices.Chunk(rangesByHolder[process.Name], maxSharedRanges) {
 			// Reads use this link too.
-			if link != nil && link.GetBacklogBytes() == 0 {
+			if link := view.Peers[process.Name].GetLink(membership.LinkRead); link != nil && link.GetBacklogBytes() == 0 {
 				link.SendCompressed(wire.Frame{Type: transport.TypeShareRanges},
 					&clusterpb.SharedRanges{Sequence: shared.Sequence, Ranges: part})
 			}
@@ -151,8 +150,12 @@ func (d *Store) warmCopy(extent *clusterpb.Extent) {
 	start, remaining := time.Now(), &clusterpb.KeyRange{Start: extent.Start, End: extent.End}
 	view := d.config.Cluster.GetView()
 	for _, process := range view.Topology.Processes {
-		link, report := view.Peers[process.Name].GetLink(membership.LinkRead), view.Reports[process.Name]
-		if link == nil || membership.IsWarming(report) || topology.FindExtent(report.GetExtents(), extent) == nil {
+		report := view.Reports[process.Name]
+		if membership.IsWarming(report) || topology.FindExtent(report.GetExtents(), extent) == nil {
+			continue
+		}
+		link := view.Peers[process.Name].AwaitReadLink(d.ctx)
+		if link == nil {
 			continue
 		}
 		err := d.loadCachePages(link, remaining)

@@ -12,7 +12,7 @@ import (
 // Limits of a topology.
 const (
 	MaxProcesses = 256
-	MaxShards    = 1024
+	MaxShards    = 4096
 )
 
 // FindProcess returns nil if topology, which may be nil, has no process with name.
