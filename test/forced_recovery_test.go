@@ -349,11 +349,10 @@ func TestKnownIssueForcedRecoveryFromCopyOfEarlierReleaseReusesVersions(t *testi
 	knownissue.ExpectFailure(t, "copy-without-origin", recoverFromOldDisk(t, restoreWithoutOrigin, true))
 }
 
-// The lost history has moved the commit log to stores that the recovery has not reached. See
-// journal/discarded-majority-returns.md.
-func TestKnownIssueReturningMajorityServesDiscardedHistory(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, harness.Options{})
+// splitHistory returns a cluster whose lost history has moved the commit log to stores that the recovery has not reached. See
+// journal/superseded-logs.md. All stores are stopped, and the recovered ones have the keys with the prefix "recovered/".
+func splitHistory(t *testing.T) (cluster *harness.Cluster, recovered, returning []*devcluster.Process) {
+	cluster = startCluster(t, harness.Options{})
 	first, emptied, behind := cluster.Stores[0], cluster.Stores[1], cluster.Stores[2]
 	commitKeys(t, cluster, "kept/")
 	behind.Kill()
@@ -366,27 +365,63 @@ func TestKnownIssueReturningMajorityServesDiscardedHistory(t *testing.T) {
 	killAll(cluster.Stores)
 	require.NoError(t, errors.Join(os.RemoveAll(emptied.DataDirectory), emptied.Start(), behind.Start()))
 	require.NoError(t, runPrintedRecovery(t, cluster, behind))
+	commitKeys(t, cluster, "recovered/")
 	killAll(cluster.Stores)
+	return cluster, []*devcluster.Process{emptied, behind}, append([]*devcluster.Process{first}, cluster.Stores[3:]...)
+}
 
-	returning := append([]*devcluster.Process{first}, cluster.Stores[3:]...)
+// readThroughStore reads key with a new node, which has not seen a recovery.
+func readThroughStore(ctx context.Context, cluster *harness.Cluster, store *devcluster.Process, key string) (exists bool, err error) {
+	db, err := seqkv.Open(ctx, seqkv.Config{StoreAddresses: []string{cluster.GetAdvertisedAddress(store)}})
+	if err != nil {
+		return false, err
+	}
+	defer db.Close()
+	response, err := db.Read(ctx, seqkv.ReadRequest{Keys: [][]byte{[]byte(key)}})
+	return err == nil && response.Entries[0].Exists, err
+}
+
+// serveDiscardedHistory starts returning, and reports whether they return a discarded commit.
+func serveDiscardedHistory(t *testing.T, cluster *harness.Cluster, returning []*devcluster.Process) (isServed bool) {
 	for _, store := range returning {
 		require.NoError(t, store.Start())
 	}
-	// A new node has not seen the recovery.
-	config := seqkv.Config{StoreAddresses: []string{cluster.GetAdvertisedAddress(first)}}
-	var symptom error
-	_ = harness.WaitUntil(t.Context(), func(ctx context.Context) error {
-		db, err := seqkv.Open(ctx, config)
-		if err != nil {
-			return err
-		}
-		defer db.Close()
-		response, err := db.Read(ctx, seqkv.ReadRequest{Keys: [][]byte{[]byte("lost/0")}})
-		if err == nil && response.Entries[0].Exists {
-			symptom = fmt.Errorf("a read at version %d returns a discarded commit", response.ReadVersion)
-		}
+	_ = harness.WaitUntil(t.Context(), func(ctx context.Context) (err error) {
+		isServed, err = readThroughStore(ctx, cluster, returning[0], "lost/0")
 		return err
 	})
+	return isServed
+}
+
+func TestReturningMajorityDoesNotReplaceRecoveredHistory(t *testing.T) {
+	t.Parallel()
+	cluster, recovered, returning := splitHistory(t)
+	require.True(t, serveDiscardedHistory(t, cluster, returning))
+	for _, store := range recovered {
+		require.NoError(t, store.Start())
+	}
+	waitForExitWith(t, returning[0], "forced recovery")
+	for _, store := range returning[1:] {
+		exists, _ := readThroughStore(newTimeoutContext(t, 2*time.Second), cluster, store, "lost/0")
+		require.False(t, exists, "%s serves the discarded history", store.Name)
+	}
+	require.NoError(t, errors.Join(os.RemoveAll(returning[0].DataDirectory), returning[0].Start()))
+	commitKeys(t, cluster, "after/")
+	for prefix, expected := range map[string]int{"kept/": recoveryKeyCount, "lost/": 0, "recovered/": recoveryKeyCount} {
+		requireKeyCount(t, cluster, prefix, expected)
+	}
+	for _, store := range recovered {
+		require.True(t, store.IsRunning(), store.Name)
+	}
+}
+
+func TestKnownIssueReturningMajorityServesDiscardedHistoryUntilContact(t *testing.T) {
+	t.Parallel()
+	cluster, _, returning := splitHistory(t)
+	var symptom error
+	if serveDiscardedHistory(t, cluster, returning) {
+		symptom = errors.New("a read returns a discarded commit")
+	}
 	knownissue.ExpectFailure(t, "discarded-majority-returns", symptom)
 }
 

@@ -83,7 +83,7 @@ func (r *replica) findOutdatedMember() *logpb.Member {
 }
 
 // canLoseEntries reports whether the voters that are silent, or have an empty, damaged or copied log, are a quorum.
-// With areCopiesCurrent, a copied log is intact.
+// With areCopiesCurrent, a copied log is intact. It is also true if no answering log has the newest history.
 func (r *replica) canLoseEntries(areCopiesCurrent bool) bool {
 	state := r.recovery
 	isLost := func(member *logpb.Member) bool {
@@ -94,7 +94,7 @@ func (r *replica) canLoseEntries(areCopiesCurrent bool) bool {
 		return !state.hasAnswered(member) || reply.LastIndex == 0 ||
 			(reply.IsIncomplete && (!reply.IsCopy || !areCopiesCurrent))
 	}
-	return slices.ContainsFunc(state.getCoveredMemberships(), func(membership *logpb.Membership) bool {
+	return r.lacksNewestLog() || slices.ContainsFunc(state.getCoveredMemberships(), func(membership *logpb.Membership) bool {
 		return hasQuorum(membership, isLost)
 	})
 }

@@ -50,7 +50,7 @@ func (o *override) step(r *replica) error {
 	case r.recovery != nil && r.recovery.isLossRefused:
 		return ErrLossRefused
 	case r.recovery != nil:
-		r.recovery.forceTick = r.now + requestTicks
+		r.recovery.forceTick, r.recovery.overrideTick = r.now+requestTicks, r.now+requestTicks
 		if r.needsCopyDecision() {
 			return txn.ErrUnavailable.Withf("the result depends on a data directory that is a copy; " +
 				"repeat the command with all running replicas in --stores, or add --copied-directories")

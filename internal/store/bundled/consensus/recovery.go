@@ -81,6 +81,8 @@ type recovery struct {
 	// forceTick is when the operator's override expires. isForced is set once it has been used.
 	forceTick int64
 	isForced  bool
+	// overrideTick is forceTick without the requests that peers have passed on.
+	overrideTick int64
 	// isLossy is set once a forced recovery has found that committed entries can be missing. With refusesLoss,
 	// isLossRefused is set instead, until the next evaluation.
 	isLossy, isLossRefused bool
@@ -154,7 +156,10 @@ func (r *replica) handleProbe(address string, probe *logpb.Message) {
 	if known := r.peers[address]; known != nil {
 		known.claimedTerm = 0
 	}
-	r.raiseTerm(probe.Term)
+	// Without a group, the replica has not recorded probe.NewestLogTerm, and must not pass the term on.
+	if r.getGroupID() != 0 || probe.NewestLogTerm == 0 {
+		r.raiseTerm(probe.Term)
+	}
 	last := r.log.getLastPosition()
 	r.send(address, &logpb.Message{
 		Kind: logpb.Kind_KIND_PROBE_REPLY, Sequence: probe.Sequence, Name: r.name, Term: r.term,
@@ -242,6 +247,8 @@ func (r *replica) mergeMemberships() bool {
 		{state.newestLogTerm, state.memberships[:1]}, {r.log.getLastPosition().term, r.log.getMembershipsFrom(r.commit)},
 	}
 	for _, address := range r.getGroupReplies() {
+		// The group may have been unknown when the reply arrived.
+		r.recordNewestLog(state.replies[address])
 		sources = append(sources, membershipSource{state.replies[address].LastTerm, state.replies[address].Memberships})
 	}
 	for _, source := range sources {
@@ -342,12 +349,16 @@ func (r *replica) evaluateReplies() {
 		r.evaluateBootstrap()
 		return
 	}
-	if _, best := r.findBestLog(); state.required.index != 0 && best.compare(state.required) >= 0 {
+	lacksNewestLog := r.lacksNewestLog()
+	if lacksNewestLog && r.now >= state.overrideTick {
+		return
+	}
+	if _, best := r.findBestLog(); !lacksNewestLog && state.required.index != 0 && best.compare(state.required) >= 0 {
 		r.startCopy()
 		return
 	}
 	covered := state.getCoverage()
-	if r.hasEmptyQuorum() {
+	if lacksNewestLog || r.hasEmptyQuorum() {
 		covered = min(covered, coverageQuorum)
 	}
 	if covered == coverageNone || (covered == coverageQuorum && (r.now >= state.forceTick || r.needsCopyDecision())) {
@@ -419,6 +430,9 @@ func (r *replica) describeRecovery() error {
 	case outdated != nil:
 		return txn.ErrUnavailable.Withf("entries may be lost, and replica %q runs an earlier release, which cannot start "+
 			"a new history; upgrade all running stores, and force recovery again", outdated.Name)
+	case state.local != nil && state.stage < stageCopy && r.lacksNewestLog():
+		return txn.ErrUnavailable.Withf("replica %q has missed a forced recovery, and no replica with the recovered history "+
+			"answers; start those stores, because another forced recovery without them discards their commits", r.name)
 	case r.isBlockedByEmptyQuorum():
 		return txn.ErrUnavailable.Withf(
 			"replica %q cannot prove that any log is complete, because a majority of the replicas "+

@@ -56,6 +56,8 @@ type replica struct {
 	needsRecovery bool
 	// wasForced reports that a recovery has continued without the entries of some replicas.
 	wasForced bool
+	// newestLogTerm is the Message.NewestLogTerm of the last recovery that this replica has heard of.
+	newestLogTerm uint64
 	// isIncomplete reports that the replica started with an empty, damaged or copied log, and has not recovered since.
 	isIncomplete bool
 	// isCopy reports that a copied log is the only reason for isIncomplete.
@@ -99,6 +101,7 @@ func newReplica(config *Config, log *entryLog, state hardState, logger *slog.Log
 	r.hasLoss = r.isIncomplete
 	r.open, r.demotion, r.fetchBytes = &batch{}, newDemotion(config), defaultFetchBytes
 	r.reads.sequence = random.Uint64()
+	r.restoreVote()
 	r.startRecovery()
 	return r
 }
@@ -141,6 +144,7 @@ func (r *replica) getGroupID() uint64 {
 
 func (r *replica) send(address string, message *logpb.Message) {
 	message.GroupId, message.Health = r.getGroupID(), uint32(r.getLocalHealth())
+	message.NewestLogTerm = r.getNewestLogTerm()
 	r.outbox = append(r.outbox, outgoingMessage{address: address, message: message})
 }
 
@@ -162,6 +166,7 @@ func (r *replica) receive(address string, message *logpb.Message) {
 		return
 	}
 	r.observeHealth(address, health(message.Health))
+	r.observeNewestLog(address, message)
 	if known := r.peers[address]; known != nil && message.Kind == logpb.Kind_KIND_HEALTH {
 		known.silences, known.lateSources = message.Silences, message.LateSources
 	}

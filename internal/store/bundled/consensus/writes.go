@@ -121,7 +121,7 @@ func (r *replica) takeBatch() *batch {
 		return nil
 	}
 	r.writing, r.open = r.open, &batch{}
-	r.writing.state = wal.State{Term: r.term, Vote: r.vote, Commit: r.commit, LastIndex: r.log.getLastIndex()}
+	r.writing.state = wal.State{Term: r.term, Vote: r.getStoredVote(), Commit: r.commit, LastIndex: r.log.getLastIndex()}
 	r.writing.startTick, r.writing.isLogComplete = r.now, r.recovery == nil || r.recovery.stage == stageSync
 	if r.recovery != nil {
 		r.writing.requiredPosition = wal.Position{Term: r.recovery.required.term, Index: r.recovery.required.index}

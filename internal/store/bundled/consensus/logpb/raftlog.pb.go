@@ -684,8 +684,10 @@ type Message struct {
 	// In a probe with is_forced: RecoverRequest.are_copies_current of the request, unless that has expired.
 	AreCopiesCurrent *bool `protobuf:"varint,53,opt,name=are_copies_current,json=areCopiesCurrent,proto3,oneof" json:"are_copies_current,omitempty"`
 	// In a probe reply: term follows a forced recovery that can have lost entries. Earlier releases never set it.
-	IsLossyTerm bool     `protobuf:"varint,54,opt,name=is_lossy_term,json=isLossyTerm,proto3" json:"is_lossy_term,omitempty"`
-	Addresses   []string `protobuf:"bytes,23,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	IsLossyTerm bool `protobuf:"varint,54,opt,name=is_lossy_term,json=isLossyTerm,proto3" json:"is_lossy_term,omitempty"`
+	// A term that follows the last lossy recovery of which, as far as the sender knows, some log has an entry, or zero.
+	NewestLogTerm uint64   `protobuf:"varint,55,opt,name=newest_log_term,json=newestLogTerm,proto3" json:"newest_log_term,omitempty"`
+	Addresses     []string `protobuf:"bytes,23,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// In a fetch reply: the entries after which the following fetches start, so that they can overlap.
 	NextFetches []*Position `protobuf:"bytes,30,rep,name=next_fetches,json=nextFetches,proto3" json:"next_fetches,omitempty"`
 	// In a fetch: the size of the reply, or zero for the highest.
@@ -921,6 +923,13 @@ func (x *Message) GetIsLossyTerm() bool {
 	return false
 }
 
+func (x *Message) GetNewestLogTerm() uint64 {
+	if x != nil {
+		return x.NewestLogTerm
+	}
+	return 0
+}
+
 func (x *Message) GetAddresses() []string {
 	if x != nil {
 		return x.Addresses
@@ -1014,7 +1023,8 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"<\n" +
 	"\aSilence\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x14\n" +
-	"\x05ticks\x18\x02 \x01(\x03R\x05ticks\"\xdc\t\n" +
+	"\x05ticks\x18\x02 \x01(\x03R\x05ticks\"\x84\n" +
+	"\n" +
 	"\aMessage\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.seqkv.raftlog.v1.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x16\n" +
@@ -1045,7 +1055,8 @@ const file_seqkv_raftlog_v1_raftlog_proto_rawDesc = "" +
 	"\bhas_loss\x183 \x01(\bR\ahasLoss\x12\x17\n" +
 	"\ais_copy\x184 \x01(\bR\x06isCopy\x121\n" +
 	"\x12are_copies_current\x185 \x01(\bH\x00R\x10areCopiesCurrent\x88\x01\x01\x12\"\n" +
-	"\ris_lossy_term\x186 \x01(\bR\visLossyTerm\x12\x1c\n" +
+	"\ris_lossy_term\x186 \x01(\bR\visLossyTerm\x12&\n" +
+	"\x0fnewest_log_term\x187 \x01(\x04R\rnewestLogTerm\x12\x1c\n" +
 	"\taddresses\x18\x17 \x03(\tR\taddresses\x12=\n" +
 	"\fnext_fetches\x18\x1e \x03(\v2\x1a.seqkv.raftlog.v1.PositionR\vnextFetches\x12\x1f\n" +
 	"\vfetch_bytes\x18\x1f \x01(\rR\n" +

@@ -232,6 +232,7 @@ func (m *Message) CloneVT() *Message {
 	r.HasLoss = m.HasLoss
 	r.IsCopy = m.IsCopy
 	r.IsLossyTerm = m.IsLossyTerm
+	r.NewestLogTerm = m.NewestLogTerm
 	r.FetchBytes = m.FetchBytes
 	r.MembershipEntry = m.MembershipEntry.CloneVT()
 	if rhs := m.Entries; rhs != nil {
@@ -698,6 +699,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.IsLossyTerm != that.IsLossyTerm {
+		return false
+	}
+	if this.NewestLogTerm != that.NewestLogTerm {
 		return false
 	}
 	if len(this.MissingBlocks) != len(that.MissingBlocks) {
@@ -1249,6 +1253,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
+	}
+	if m.NewestLogTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestLogTerm))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.IsLossyTerm {
 		i--
@@ -1831,6 +1842,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.IsLossyTerm {
 		n += 3
+	}
+	if m.NewestLogTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewestLogTerm))
 	}
 	if len(m.MissingBlocks) > 0 {
 		for _, e := range m.MissingBlocks {
@@ -3678,6 +3692,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLossyTerm = bool(v != 0)
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestLogTerm", wireType)
+			}
+			m.NewestLogTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestLogTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MissingBlocks", wireType)
@@ -5624,6 +5657,25 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLossyTerm = bool(v != 0)
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestLogTerm", wireType)
+			}
+			m.NewestLogTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestLogTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MissingBlocks", wireType)
