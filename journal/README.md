@@ -47,6 +47,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [The write and read path of the replicated log](log-write-path.md)
 - [Bounds of the log, and the waits outside the engine](log-bounds.md)
 - [Recovery of a replica that cannot trust its disk](replica-recovery.md)
+- [A discarded majority must not take the term of a recovery](superseded-logs.md)
 - [Catch-up of a returning store](catch-up.md)
 - [Restarts while a store is gone](demotion.md)
 - [Restarts and failovers](restarts.md)
@@ -178,7 +179,6 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Damaged copies released the log (data-3)](damaged-copies-released-the-log.md)
 - [A dead store held the log during a move (outage-4, part of suspect-27)](dead-store-held-the-log-during-a-move.md)
 - [Keys outlast their deadlines after a reboot of all stores (no fix is possible)](deadlines-after-reboot-of-all-stores.md)
-- [A returning majority serves the history that a forced recovery discarded](discarded-majority-returns.md)
 - [A discarded membership made intact stores delete their logs](discarded-membership-deletes-logs.md)
 - [An empty snapshot ID read the current state](empty-snapshot-id.md)
 - [An empty store joined any cluster at its peers (suspect-5)](empty-store-joined-any-cluster.md)
