@@ -38,12 +38,22 @@ func newRead(valueBytes int, keys ...string) (*pb.ReadRequest, *pb.ReadResult, i
 }
 
 func newWrite(valueBytes int, keys ...string) (*txn.Transaction, int) {
-	transaction := &txn.Transaction{}
+	transaction := &txn.Transaction{ID: txn.NewID(1e15)}
 	for _, key := range keys {
 		transaction.Mutations = append(transaction.Mutations,
 			txn.Mutation{Kind: txn.MutationPut, Key: []byte(key), Value: make([]byte, valueBytes)})
 	}
 	return transaction, len(keys) * (valueBytes + 32)
+}
+
+func newVerdict(id txn.ID, status txn.Status) []store.Verdict {
+	return []store.Verdict{{Record: txn.AppendRecord(nil, id, txn.Hash{}, status, 1, 1, nil)}}
+}
+
+func commitWrite(r *Recorder, valueBytes int, keys ...string) {
+	transaction, entryBytes := newWrite(valueBytes, keys...)
+	r.ObserveCommit(transaction, entryBytes)
+	r.ObserveVerdicts(newVerdict(transaction.ID, txn.StatusCommitted))
 }
 
 func newConflict(conflict txn.Conflict) []store.Verdict {
@@ -73,7 +83,18 @@ func TestLowRatesAreExact(t *testing.T) {
 			&pb.ReadResult{Rows: []*pb.Row{{Key: []byte("x"), Value: make([]byte, 10)}}}, 20)
 		r.ObserveRead(&pb.ReadRequest{Scan: &pb.ScanRange{Start: []byte("empty")}}, &pb.ReadResult{}, 0)
 		r.ObserveRead(&pb.ReadRequest{Keys: [][]byte{[]byte("x")}}, store.NewFailedResult(store.ErrLargeResult), 9)
-		r.ObserveCommit(newWrite(30, "x"))
+		commitWrite(r, 30, "x")
+		// An aborted entry, a deferred one and one without a verdict write nothing.
+		for _, status := range []txn.Status{txn.StatusAborted, txn.StatusDeferred, 0} {
+			transaction, entryBytes := newWrite(30, "x", "lost")
+			if r.ObserveCommit(transaction, entryBytes); status != 0 {
+				r.ObserveVerdicts(newVerdict(transaction.ID, status))
+			}
+		}
+		script := &txn.Transaction{ID: txn.NewID(1e15), Script: &txn.Script{Keys: [][]byte{[]byte("ledger")}}}
+		r.ObserveCommit(script, 100)
+		r.ObserveVerdicts(newVerdict(script.ID, txn.StatusCommitted))
+		r.ObserveVerdicts([]store.Verdict{{Record: txn.NewRefusedRecord(txn.ID{}, txn.Hash{}, txn.Refusal{Key: []byte("x")})}})
 		r.ObserveVerdicts(newConflict(txn.Conflict{Reason: txn.ConflictKey, Key: []byte("x")}))
 		r.ObserveVerdicts(newConflict(txn.Conflict{Reason: txn.ConflictRange, Range: txn.Range{Start: []byte("r")}}))
 		r.ObserveVerdicts(newConflict(txn.Conflict{Reason: txn.ConflictTooOld}))
@@ -82,7 +103,8 @@ func TestLowRatesAreExact(t *testing.T) {
 		report, oneRead := r.NewReport(nil), rates{measureReads: 0.5, measureBytes: 50}
 		require.Equal(t, rateTable{
 			"a/b:c/d/e": oneRead, "empty": {measureReads: 0.5}, "r": {measureConflicts: 0.5},
-			"x": {measureReads: 1, measureWrites: 0.5, measureConflicts: 0.5, measureBytes: 70},
+			"x":      {measureReads: 1, measureWrites: 0.5, measureConflicts: 0.5, measureRefusals: 0.5, measureBytes: 70},
+			"ledger": {measureWrites: 0.5},
 		}, newRateTable(report.Keys))
 		require.Equal(t, rateTable{"a/": oneRead, "a/b:": oneRead, "a/b:c/": oneRead}, newRateTable(report.Prefixes))
 		report = r.NewReport([]byte("a/b:"))
@@ -98,10 +120,10 @@ func TestBusyKeysAreEstimatedUnderLoad(t *testing.T) {
 		r := newTestRecorder()
 		for index := range transactionCount {
 			r.ObserveRead(newRead(100, append(drawPlayerKeys(9), "config")...))
-			r.ObserveCommit(newWrite(100, drawPlayerKeys(5)...))
+			commitWrite(r, 100, drawPlayerKeys(5)...)
 			if index%1000 == 0 {
 				r.ObserveRead(newRead(largeBytes, "map/1"))
-				r.ObserveCommit(newWrite(largeBytes, "save/1"))
+				commitWrite(r, largeBytes, "save/1")
 			}
 		}
 		report := r.NewReport(nil)
@@ -123,6 +145,7 @@ func TestSamplesAreBounded(t *testing.T) {
 	}
 	for range 20 {
 		r.ObserveCommit(transaction, entryBytes)
+		r.ObserveVerdicts(newVerdict(transaction.ID, txn.StatusCommitted))
 	}
 	require.Less(t, len(r.writes.copySamples()), maxAccessSamples)
 	sums := sumSamples(r.writes.copySamples(), "", appendKey)
@@ -191,9 +214,11 @@ func BenchmarkTransaction(b *testing.B) {
 	r, keys := newTestRecorder(), drawPlayerKeys(12)
 	request, result, resultBytes := newRead(100, keys...)
 	transaction, entryBytes := newWrite(100, keys...)
+	verdicts := newVerdict(transaction.ID, txn.StatusCommitted)
 	for index := 1; b.Loop(); index++ {
 		r.ObserveRead(request, result, resultBytes)
 		r.ObserveCommit(transaction, entryBytes)
+		r.ObserveVerdicts(verdicts)
 		if index%(20_000*int(period.Seconds())) == 0 {
 			r.startPeriod()
 		}

@@ -25,11 +25,12 @@ const (
 	measureReads = iota
 	measureWrites
 	measureConflicts
+	measureRefusals
 	measureBytes
 	measureCount
 )
 
-var measureNames = [measureCount]string{"reads", "writes", "conflicts", "bytes"}
+var measureNames = [measureCount]string{"reads", "writes", "conflicts", "refusals", "bytes"}
 
 // rates has the amounts per second of one key or prefix.
 type rates [measureCount]float64
@@ -66,7 +67,7 @@ func sumSamples(samples []sample, prefix string, appendNames nameFunc) map[strin
 	sums := make(map[string]sampleSum, len(samples))
 	var names []string
 	for _, next := range samples {
-		if !strings.HasPrefix(next.key, prefix) {
+		if !strings.HasPrefix(next.key, prefix) || next.isCommitted != nil && !next.isCommitted.Load() {
 			continue
 		}
 		names = appendNames(names[:0], next.key, len(prefix))
@@ -90,6 +91,7 @@ func (t rateTable) addRows(rows []*seqkvv1.Top_Usage) {
 		sum[measureReads] += row.ReadsPerSecond
 		sum[measureWrites] += row.WritesPerSecond
 		sum[measureConflicts] += row.ConflictsPerSecond
+		sum[measureRefusals] += row.RefusalsPerSecond
 		sum[measureBytes] += row.BytesPerSecond
 		t[string(row.Key)] = sum
 	}
@@ -123,7 +125,7 @@ func rankNames[Value any](amounts map[string]Value, limit int, getAmount func(Va
 // selectBusiest returns the first limit rows of each measure, in the order of their best rank.
 func (t rateTable) selectBusiest(limit int) (rows []*seqkvv1.Top_Usage) {
 	var rankings [][]string
-	for _, measure := range []int{measureBytes, measureReads, measureWrites, measureConflicts} {
+	for _, measure := range []int{measureBytes, measureReads, measureWrites, measureConflicts, measureRefusals} {
 		rankings = append(rankings, rankNames(t, limit, func(row rates) float64 { return row[measure] }))
 	}
 	isSelected := map[string]bool{}
@@ -137,6 +139,7 @@ func (t rateTable) selectBusiest(limit int) (rows []*seqkvv1.Top_Usage) {
 			rows = append(rows, &seqkvv1.Top_Usage{
 				Key: []byte(name), ReadsPerSecond: t[name][measureReads], WritesPerSecond: t[name][measureWrites],
 				BytesPerSecond: t[name][measureBytes], ConflictsPerSecond: t[name][measureConflicts],
+				RefusalsPerSecond: t[name][measureRefusals],
 			})
 		}
 	}

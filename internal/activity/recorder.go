@@ -31,14 +31,15 @@ const (
 
 var busiestKeyRate = metrics.Factory.NewGaugeVec(prometheus.GaugeOpts{
 	Name: "seqkv_store_busiest_key_rate",
-	Help: "Reads, writes, bytes or conflicts per second of the key that has most of them, among the requests to " +
-		"this store in the last 30 s. 'seqkv top' names the key.",
+	Help: "Reads, writes, bytes, conflicts or refusals per second of the key that has most of them, among the " +
+		"requests to this store in the last 30 s. 'seqkv top' names the key.",
 }, []string{"measure"})
 
 // Recorder samples the requests of one store process. It is safe for concurrent use.
 type Recorder struct {
-	reads, writes, conflicts *sampler
-	stages                   *StageMeter
+	reads, writes, conflicts, refusals *sampler
+	pending                            pendingCommits
+	stages                             *StageMeter
 	// hotKeys is recomputed only while hasConflictChanges is set.
 	hotKeys            atomic.Pointer[[]*pb.SequencerStatus_HotKey]
 	hasConflictChanges atomic.Bool
@@ -53,7 +54,8 @@ func NewRecorder(stages *StageMeter) *Recorder {
 	now := time.Now()
 	r := &Recorder{
 		reads: newSampler(maxAccessSamples), writes: newSampler(maxAccessSamples),
-		conflicts: newSampler(maxConflictSamples), stages: stages, previousStart: now, currentStart: now,
+		conflicts: newSampler(maxConflictSamples), refusals: newSampler(maxConflictSamples),
+		stages: stages, previousStart: now, currentStart: now,
 	}
 	r.hotKeys.Store(new([]*pb.SequencerStatus_HotKey))
 	return r
@@ -78,33 +80,62 @@ func (r *Recorder) ObserveRead(request *pb.ReadRequest, result *pb.ReadResult, r
 	}
 }
 
-// ObserveCommit counts each mutation of transaction, whose entry has entryBytes, whatever its outcome will be.
+// ObserveCommit samples each mutation of transaction, whose entry has entryBytes, and each key of its script. They count
+// as writes once ObserveVerdicts has seen it commit.
 func (r *Recorder) ObserveCommit(transaction *txn.Transaction, entryBytes int) {
-	if selection, ok := r.writes.startDraw(len(transaction.Mutations), entryBytes); ok {
-		for index := range transaction.Mutations {
-			selection.offerAccess(transaction.Mutations[index].Key, len(transaction.Mutations[index].Value))
+	var scriptKeys [][]byte
+	if transaction.Script != nil {
+		scriptKeys = transaction.Script.Keys
+	}
+	selection, ok := r.writes.startDraw(len(transaction.Mutations)+len(scriptKeys), entryBytes)
+	if !ok {
+		return
+	}
+	selection.isCommitted = r.pending.add(transaction.ID)
+	for index := range transaction.Mutations {
+		selection.offerAccess(transaction.Mutations[index].Key, len(transaction.Mutations[index].Value))
+	}
+	for _, key := range scriptKeys {
+		selection.offerAccess(key, 0)
+	}
+}
+
+// ObserveVerdicts also counts each conflict and each refusal for its key, or for the start of its range.
+func (r *Recorder) ObserveVerdicts(verdicts []store.Verdict) {
+	r.pending.observeVerdicts(verdicts)
+	for _, verdict := range verdicts {
+		switch verdict.Record.Status() {
+		case txn.StatusConflict:
+			r.observeConflict(verdict.Record)
+		case txn.StatusRefused:
+			r.observeRefusal(verdict.Record)
 		}
 	}
 }
 
-// ObserveVerdicts counts each conflict for its key, or for the start of its range.
-func (r *Recorder) ObserveVerdicts(verdicts []store.Verdict) {
-	for _, verdict := range verdicts {
-		if verdict.Record.Status() != txn.StatusConflict {
-			continue
-		}
-		selection, ok := r.conflicts.startDraw(1, 0)
-		if !ok {
-			continue
-		}
-		outcome, err := verdict.Record.Decode()
-		switch {
-		case err != nil:
-		case outcome.Conflict.Reason == txn.ConflictKey:
-			selection.offerAccess(outcome.Conflict.Key, 0)
-		case outcome.Conflict.Reason == txn.ConflictRange:
-			selection.offerAccess(outcome.Conflict.Range.Start, 0)
-		}
+func (r *Recorder) observeConflict(record txn.Record) {
+	selection, ok := r.conflicts.startDraw(1, 0)
+	if !ok {
+		return
+	}
+	outcome, err := record.Decode()
+	switch {
+	case err != nil:
+	case outcome.Conflict.Reason == txn.ConflictKey:
+		selection.offerAccess(outcome.Conflict.Key, 0)
+	case outcome.Conflict.Reason == txn.ConflictRange:
+		selection.offerAccess(outcome.Conflict.Range.Start, 0)
+	}
+	r.hasConflictChanges.Store(true)
+}
+
+func (r *Recorder) observeRefusal(record txn.Record) {
+	selection, ok := r.refusals.startDraw(1, 0)
+	if !ok {
+		return
+	}
+	if refusal, err := record.DecodeRefusal(); err == nil {
+		selection.offerAccess(refusal.Key, 0)
 		r.hasConflictChanges.Store(true)
 	}
 }
@@ -138,13 +169,16 @@ func (r *Recorder) startPeriod() {
 	r.reads.startPeriod()
 	r.writes.startPeriod()
 	r.conflicts.startPeriod()
+	r.refusals.startPeriod()
 	r.hasConflictChanges.Store(true)
 }
 
 // computeRates requires r.mutex. prefix and appendNames are as for sumSamples.
 func (r *Recorder) computeRates(prefix string, appendNames nameFunc) rateTable {
 	table, seconds := rateTable{}, max(time.Since(r.previousStart).Seconds(), 1)
-	for measure, source := range []*sampler{measureReads: r.reads, measureWrites: r.writes, measureConflicts: r.conflicts} {
+	for measure, source := range []*sampler{
+		measureReads: r.reads, measureWrites: r.writes, measureConflicts: r.conflicts, measureRefusals: r.refusals,
+	} {
 		for name, sum := range sumSamples(source.copySamples(), prefix, appendNames) {
 			nameRates := table[name]
 			nameRates[measure] = sum.accessCount / seconds

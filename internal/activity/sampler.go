@@ -19,6 +19,8 @@ type sample struct {
 	key        string
 	valueBytes int
 	weight     float64
+	// isCommitted is nil unless the access is a write, which counts once it is set.
+	isCommitted *atomic.Bool
 }
 
 // sampler keeps an unbiased sample of the accesses in the current and the previous period. An access is in it with
@@ -43,6 +45,7 @@ func newSampler(capacity int) *sampler {
 type draw struct {
 	sampler        *sampler
 	stride, offset int64
+	isCommitted    *atomic.Bool
 }
 
 // startDraw returns false if the draw selects nothing from accessCount accesses with up to maxValueBytes in all,
@@ -58,7 +61,7 @@ func (d *draw) offerAccess(key []byte, valueBytes int) {
 		d.offset &= d.stride - 1 // stride is a power of two.
 		d.sampler.addSample(sample{
 			key: string(key[:min(len(key), maxSampleKeyBytes)]), valueBytes: valueBytes,
-			weight: computeWeight(d.stride, valueBytes),
+			weight: computeWeight(d.stride, valueBytes), isCommitted: d.isCommitted,
 		})
 	}
 }

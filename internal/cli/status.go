@@ -115,7 +115,9 @@ func newStatusJSON(status *seqkv.ClusterStatus) jsonObject {
 			}
 		}),
 		"hot_keys": mapToJSON(status.HotKeys, func(hotKey *seqkvv1.ClusterStatus_HotKey) jsonObject {
-			return jsonObject{"conflict_count": hotKey.ConflictCount}.setBytes("key", hotKey.Key)
+			return jsonObject{
+				"conflict_count": hotKey.ConflictCount, "refusal_count": hotKey.RefusalCount,
+			}.setBytes("key", hotKey.Key)
 		}),
 	}
 }
@@ -160,10 +162,10 @@ func formatStatus(status *seqkv.ClusterStatus) string {
 	}
 	if len(status.HotKeys) > 0 {
 		printRow()
-		printRow("CONFLICTS", "KEY")
+		printRow("CONFLICTS", "REFUSALS", "KEY")
 	}
 	for _, hotKey := range status.HotKeys {
-		printRow(hotKey.ConflictCount, string(hotKey.Key))
+		printRow(hotKey.ConflictCount, hotKey.RefusalCount, string(hotKey.Key))
 	}
 	_ = table.Flush()
 	return strings.TrimSuffix(text.String(), "\n")

@@ -21,8 +21,9 @@ func newTopCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "top [PREFIX]",
 		Short: "Show the busiest keys and the slowest stage",
-		Long: `Show the keys and prefixes with the most reads, writes, bytes and conflicts in the last 15 to 30 s,
-and the stages of transactions, slowest first. A prefix ends with / or :. Rates are estimated from
+		Long: `Show the keys and prefixes with the most reads, committed writes, bytes, conflicts and refusals in the
+last 15 to 30 s, and the stages of transactions, slowest first. A key with refusals gets more
+read-modify-write transactions than it can commit. A prefix ends with / or :. Rates are estimated from
 samples, and under load a key with less than about 0.1% of the traffic is omitted.
 It exits with 1 if a store did not answer.
 
@@ -62,6 +63,7 @@ func newTopJSON(top *seqkv.Top) jsonObject {
 			return jsonObject{
 				"reads_per_second": row.ReadsPerSecond, "writes_per_second": row.WritesPerSecond,
 				"bytes_per_second": row.BytesPerSecond, "conflicts_per_second": row.ConflictsPerSecond,
+				"refusals_per_second": row.RefusalsPerSecond,
 			}.setBytes(field, row.Key)
 		})
 	}
@@ -96,10 +98,10 @@ func formatTop(top *seqkv.Top) string {
 }
 
 func writeUsageRows(table io.Writer, heading string, rows []*seqkvv1.Top_Usage) {
-	fmt.Fprintf(table, "READS/S\tWRITES/S\tKiB/S\tCONFLICTS/S\t%s\n", heading)
+	fmt.Fprintf(table, "READS/S\tWRITES/S\tKiB/S\tCONFLICTS/S\tREFUSALS/S\t%s\n", heading)
 	for _, row := range rows {
-		fmt.Fprintf(table, "%.2f\t%.2f\t%.1f\t%.2f\t%s\n", row.ReadsPerSecond, row.WritesPerSecond,
-			row.BytesPerSecond/1024, row.ConflictsPerSecond, formatBytes(row.Key))
+		fmt.Fprintf(table, "%.2f\t%.2f\t%.1f\t%.2f\t%.2f\t%s\n", row.ReadsPerSecond, row.WritesPerSecond,
+			row.BytesPerSecond/1024, row.ConflictsPerSecond, row.RefusalsPerSecond, formatBytes(row.Key))
 	}
 	fmt.Fprintln(table)
 }

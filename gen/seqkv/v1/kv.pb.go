@@ -2974,6 +2974,8 @@ type ClusterStatus_HotKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	ConflictCount uint64                 `protobuf:"varint,2,opt,name=conflict_count,json=conflictCount,proto3" json:"conflict_count,omitempty"`
+	// Commits that the sequencer refused because this key had a full queue of retries.
+	RefusalCount  uint64 `protobuf:"varint,3,opt,name=refusal_count,json=refusalCount,proto3" json:"refusal_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3022,18 +3024,27 @@ func (x *ClusterStatus_HotKey) GetConflictCount() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus_HotKey) GetRefusalCount() uint64 {
+	if x != nil {
+		return x.RefusalCount
+	}
+	return 0
+}
+
 type Top_Usage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key or prefix, truncated to 256 bytes. A range counts for its start, and a scan for its rows.
 	Key            []byte  `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	ReadsPerSecond float64 `protobuf:"fixed64,2,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
-	// Includes transactions that did not commit.
+	// Of committed transactions. Each key that a script declares counts as a write.
 	WritesPerSecond float64 `protobuf:"fixed64,3,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	// The values that were read and written.
 	BytesPerSecond     float64 `protobuf:"fixed64,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	ConflictsPerSecond float64 `protobuf:"fixed64,5,opt,name=conflicts_per_second,json=conflictsPerSecond,proto3" json:"conflicts_per_second,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Commits that the sequencer refused because this key had a full queue of retries.
+	RefusalsPerSecond float64 `protobuf:"fixed64,6,opt,name=refusals_per_second,json=refusalsPerSecond,proto3" json:"refusals_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Top_Usage) Reset() {
@@ -3097,6 +3108,13 @@ func (x *Top_Usage) GetBytesPerSecond() float64 {
 func (x *Top_Usage) GetConflictsPerSecond() float64 {
 	if x != nil {
 		return x.ConflictsPerSecond
+	}
+	return 0
+}
+
+func (x *Top_Usage) GetRefusalsPerSecond() float64 {
+	if x != nil {
+		return x.RefusalsPerSecond
 	}
 	return 0
 }
@@ -3340,7 +3358,7 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\"\x12\n" +
 	"\x10GetStatusRequest\"D\n" +
 	"\x11GetStatusResponse\x12/\n" +
-	"\x06status\x18\x01 \x01(\v2\x17.seqkv.v1.ClusterStatusR\x06status\"\x87\a\n" +
+	"\x06status\x18\x01 \x01(\v2\x17.seqkv.v1.ClusterStatusR\x06status\"\xac\a\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -3372,26 +3390,28 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12)\n" +
 	"\x10protocol_version\x18\x02 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
-	"node_count\x18\x03 \x01(\rR\tnodeCount\x1aA\n" +
+	"node_count\x18\x03 \x01(\rR\tnodeCount\x1af\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
-	"\x0econflict_count\x18\x02 \x01(\x04R\rconflictCount\"=\n" +
+	"\x0econflict_count\x18\x02 \x01(\x04R\rconflictCount\x12#\n" +
+	"\rrefusal_count\x18\x03 \x01(\x04R\frefusalCount\"=\n" +
 	"\rGetTopRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"1\n" +
 	"\x0eGetTopResponse\x12\x1f\n" +
-	"\x03top\x18\x01 \x01(\v2\r.seqkv.v1.TopR\x03top\"\xf1\x03\n" +
+	"\x03top\x18\x01 \x01(\v2\r.seqkv.v1.TopR\x03top\"\xa1\x04\n" +
 	"\x03Top\x12'\n" +
 	"\x04keys\x18\x01 \x03(\v2\x13.seqkv.v1.Top.UsageR\x04keys\x12/\n" +
 	"\bprefixes\x18\x02 \x03(\v2\x13.seqkv.v1.Top.UsageR\bprefixes\x12+\n" +
 	"\x06stages\x18\x03 \x03(\v2\x13.seqkv.v1.Top.StageR\x06stages\x12\x1a\n" +
-	"\bwarnings\x18\x04 \x03(\tR\bwarnings\x1a\xcb\x01\n" +
+	"\bwarnings\x18\x04 \x03(\tR\bwarnings\x1a\xfb\x01\n" +
 	"\x05Usage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x03 \x01(\x01R\x0fwritesPerSecond\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\x120\n" +
-	"\x14conflicts_per_second\x18\x05 \x01(\x01R\x12conflictsPerSecond\x1ay\n" +
+	"\x14conflicts_per_second\x18\x05 \x01(\x01R\x12conflictsPerSecond\x12.\n" +
+	"\x13refusals_per_second\x18\x06 \x01(\x01R\x11refusalsPerSecond\x1ay\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\tR\aprocess\x12!\n" +

@@ -904,6 +904,7 @@ func (m *ClusterStatus_HotKey) CloneVT() *ClusterStatus_HotKey {
 	}
 	r := new(ClusterStatus_HotKey)
 	r.ConflictCount = m.ConflictCount
+	r.RefusalCount = m.RefusalCount
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1020,6 +1021,7 @@ func (m *Top_Usage) CloneVT() *Top_Usage {
 	r.WritesPerSecond = m.WritesPerSecond
 	r.BytesPerSecond = m.BytesPerSecond
 	r.ConflictsPerSecond = m.ConflictsPerSecond
+	r.RefusalsPerSecond = m.RefusalsPerSecond
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2357,6 +2359,9 @@ func (this *ClusterStatus_HotKey) EqualVT(that *ClusterStatus_HotKey) bool {
 	if this.ConflictCount != that.ConflictCount {
 		return false
 	}
+	if this.RefusalCount != that.RefusalCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2533,6 +2538,9 @@ func (this *Top_Usage) EqualVT(that *Top_Usage) bool {
 		return false
 	}
 	if this.ConflictsPerSecond != that.ConflictsPerSecond {
+		return false
+	}
+	if this.RefusalsPerSecond != that.RefusalsPerSecond {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4738,6 +4746,11 @@ func (m *ClusterStatus_HotKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefusalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusalCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ConflictCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConflictCount))
 		i--
@@ -5008,6 +5021,12 @@ func (m *Top_Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefusalsPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.RefusalsPerSecond))))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.ConflictsPerSecond != 0 {
 		i -= 8
@@ -6234,6 +6253,9 @@ func (m *ClusterStatus_HotKey) SizeVT() (n int) {
 	if m.ConflictCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConflictCount))
 	}
+	if m.RefusalCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefusalCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6358,6 +6380,9 @@ func (m *Top_Usage) SizeVT() (n int) {
 		n += 9
 	}
 	if m.ConflictsPerSecond != 0 {
+		n += 9
+	}
+	if m.RefusalsPerSecond != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -11205,6 +11230,25 @@ func (m *ClusterStatus_HotKey) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusalCount", wireType)
+			}
+			m.RefusalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusalCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11965,6 +12009,17 @@ func (m *Top_Usage) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.ConflictsPerSecond = float64(math.Float64frombits(v))
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusalsPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.RefusalsPerSecond = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17724,6 +17779,25 @@ func (m *ClusterStatus_HotKey) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusalCount", wireType)
+			}
+			m.RefusalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusalCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18502,6 +18576,17 @@ func (m *Top_Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.ConflictsPerSecond = float64(math.Float64frombits(v))
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusalsPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.RefusalsPerSecond = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
