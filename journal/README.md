@@ -47,6 +47,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [The write and read path of the replicated log](log-write-path.md)
 - [Bounds of the log, and the waits outside the engine](log-bounds.md)
 - [Recovery of a replica that cannot trust its disk](replica-recovery.md)
+- [A forced recovery that loses commits starts a new history](forced-recovery.md)
 - [A discarded majority must not take the term of a recovery](superseded-logs.md)
 - [Catch-up of a returning store](catch-up.md)
 - [Restarts while a store is gone](demotion.md)
@@ -128,260 +129,259 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 
 - [An empty shell variable turned an option into a value](bugs/option-taken-for-value.md)
 - [An erasure failed on a conflict with its own abandoned write](bugs/bucket-conflict-was-permanent.md)
-- [Approved stops ended all commits (outage-9)](approved-stops-ended-commits.md)
-- [A base that spanned a forced recovery was published](archive-base-across-recovery.md)
-- [An archiver exits after a forced recovery that has lost no commit](archive-discarded-batch-without-commit.md)
-- [An archiver hung after a forced recovery](archive-divergence-hang.md)
-- [Two archivers on a slow bucket contended for the head](archive-head-contention.md)
-- [An abandoned write moved the head back](archive-head-moved-back.md)
-- [Restarts of an archiver prolonged a dead hold](archive-hold-across-restarts.md)
-- [An archive on a hung mount blocked its commands](archive-hung-directory.md)
-- [An erasure waited for a renamed archive](archive-id-and-path.md)
-- [SeaweedFS hid objects behind delete markers](archive-incomplete-listing.md)
-- [The archive fell behind on a slow bucket](archive-lag-on-slow-bucket.md)
-- [A loss before the newest base went unnoticed](archive-loss-before-newest-base.md)
-- [A second archiver replaced a complete manifest](archive-manifest-overwritten.md)
-- [A late archiver mixed two histories](archive-mixed-histories.md)
-- [A disaster during an outage of the archive loses more than 5 s](archive-outage-loss.md)
-- [Archive files got the owner of an unrelated directory](archive-owner-from-other-directory.md)
-- [A snapshot of an archive's volume counted as a rename](archive-snapshot-taken-for-rename.md)
-- [A brief 404 for a manifest counted as a gap](archive-transient-404.md)
-- [An unreadable `erased` stopped archiving](archive-unreadable-fence.md)
-- [The archiver exited when a removed store's address served another cluster (outage-26)](archiver-exit-at-reused-address.md)
-- [set-partitions automatic had no effect under an older leader](automatic-partitions-under-older-leader.md)
-- [Concurrent transactions with many conditions collapsed into aborts](background-reads-collapse.md)
-- [One damaged copy failed a backup](backup-damaged-copy.md)
-- [A backup failed after it had replaced the earlier file](backup-directory-sync.md)
-- [One store with hung reads failed backups](backup-hung-reads.md)
-- [A backup did not start again if its store was killed or paused](backup-lost-connection.md)
-- [Blank RESP lines leaked the budget](blank-line-leak.md)
-- [A missed report postponed the reassignment of copies on a full disk](blocked-copies-on-silent-full-store.md)
-- [A proxy's page passed for an S3 response](bucket-proxy-responses.md)
-- [A store rejected its own cache list (suspect-32)](cache-list-with-long-keys.md)
-- [Calls beyond 5 s without CPU, and the checker's 8 s](call-duration-limit.md)
-- [A canceled call sent all other calls to the next node](canceled-call-and-endpoint.md)
-- [C# never closed a dead connection while its calls were canceled](canceled-calls-keep-dead-connection.md)
-- [A canceled transaction reported a failure on an expired value](canceled-expiry-check.md)
-- [Changes of members that never completed (outage-12)](changes-that-never-completed.md)
-- [One failed read of a new table ended a store](checkpoint-read-error-ended-store.md)
-- [Clients did not reach a healthy endpoint](client-failover-to-healthy-node.md)
-- [A node or a backup used another cluster (data-10)](client-used-another-cluster.md)
-- [Clipped range deletes exceeded the size of a watch message](clipped-range-deletes.md)
-- [A command bound an empty store to its own cluster](command-bound-an-empty-store.md)
-- [A command returned before the copies of a split shard](command-returned-before-split-copies.md)
-- [Conditions on large values delayed every other commit](conditions-on-large-values.md)
-- [A forced recovery ignored `--copied-directories`](copy-decision-ignored.md)
-- [An exception from a C++ callback ended the process](cpp-callback-exception.md)
-- [The C++ library aborted the process](cpp-process-aborts.md)
-- [C++ stopped renewing a snapshot after one refusal](cpp-snapshot-renewal.md)
-- [C# accepted a client certificate from a server](csharp-certificate-usage.md)
-- [C# threw SocketException for a committed transaction](csharp-exception-after-commit.md)
-- [Damaged copies released the log (data-3)](damaged-copies-released-the-log.md)
-- [A dead store held the log during a move (outage-4, part of suspect-27)](dead-store-held-the-log-during-a-move.md)
-- [Keys outlast their deadlines after a reboot of all stores (no fix is possible)](deadlines-after-reboot-of-all-stores.md)
-- [A discarded membership made intact stores delete their logs](discarded-membership-deletes-logs.md)
-- [An empty snapshot ID read the current state](empty-snapshot-id.md)
-- [An empty store joined any cluster at its peers (suspect-5)](empty-store-joined-any-cluster.md)
-- [An empty store waited for an unreachable log replica](empty-store-waited-for-a-holder.md)
-- [Empty stores counted against the cluster](empty-stores-blocked-start.md)
-- [C++ and C# never tried the second address of a name](endpoint-addresses.md)
-- [Erased values stayed in feed cursors and in pg_stats (security-11)](erased-values-in-cursors-and-statistics.md)
-- [A failed unlink kept erased values, or blocked every erasure](erasure-after-failed-unlink.md)
-- [Backups from before a forced recovery kept erased values](erasure-after-forced-recovery.md)
-- [A cut-off archiver wrote erased rows afterwards (suspect-17)](erasure-cut-off-archiver.md)
-- [A PUT that the bucket executed late undid an erasure](erasure-delayed-put.md)
-- [`sudo seqkv erase` left files that their owner could not read (promise-6)](erasure-file-owners.md)
-- [An erasure without its lock undid another (security-9)](erasure-lost-lock.md)
-- [An erasure took what it could not see for erased (security-10)](erasure-missing-objects.md)
-- [A running or killed backup kept erased values (security-8)](erasure-partial-backups.md)
-- [`erase --backup *.backup` took files for prefixes](erasure-paths-as-prefixes.md)
-- [An erasure gave the archive of a quiet PostgreSQL cluster a gap](erasure-postgres-gap.md)
-- [A late PUT of a segment that the retention had deleted undid an erasure](erasure-put-after-retention.md)
-- [An erasure gave a stopped second archive a gap (data-18)](erasure-second-archiver.md)
-- [An erasure waited for writes and archivers that did not exist](erasure-waits-without-cause.md)
-- [An evicted HTTP call got a response without its body](evicted-call-empty-response.md)
-- [Example trades dropped a deadline and accepted a negative price](example-trades.md)
-- [An expired version was "unavailable" after a move (promise-2)](expired-version-after-move.md)
-- [The expiry clock skipped an outage of some stores](expiry-clock-after-restart.md)
-- [data-24: an unreachable copy made a snapshot expire](expiry-needs-every-holder.md)
-- [An expiry exceeded the size of a watch message](expiry-version-bytes.md)
-- [An import skipped keys that were live in the exported cluster](export-under-lagging-expiry-clock.md)
-- [Python and C# reported a failed add that depended on an expired key](failed-add-after-expired-read.md)
-- [A failed sync broke the chain of log segments](failed-log-sync.md)
-- [Frequent failovers delay the expiry of outcomes (open)](failovers-delay-outcome-expiry.md)
-- [Each failover between machines delayed all deadlines](failovers-delayed-deadlines.md)
-- [A malformed batch from a faulty sequencer stops every copy (suspect-22)](faulty-sequencer-stops-storage.md)
-- [Fewer replicas kept the stale copies (data-2)](fewer-replicas-kept-stale-copies.md)
-- [Finalization cut off an older archiver](finalize-and-archivers.md)
-- [One flipped bit per store lost thousands of intact rows](flipped-bit-lost-wide-range.md)
-- [The archiver continued a discarded history (data-7)](forced-recovery-archive.md)
-- [`cluster recover` succeeded while no shard could be read (suspect-2)](forced-recovery-cold-start.md)
-- [A recovered cluster had batches that no storage could apply](forced-recovery-missing-entries.md)
-- [A forced recovery from an old disk used versions again (suspect-1)](forced-recovery-old-disk.md)
-- [Failed transactions took effect after the recovery of a queue partition (data-6)](forced-recovery-queue.md)
-- [A refused `cluster recover` had already excluded the missing logs](forced-recovery-refusal.md)
-- [A second forced recovery hid what the first had discarded](forced-recovery-repeated.md)
-- [A forced recovery waited for a queue replica that had kept running](forced-recovery-running-survivor.md)
-- [A store without shards blocked a forced recovery](forced-recovery-store-without-shards.md)
-- [A forced recovery discarded commits that a running store had](forced-recovery-unapplied-entries.md)
-- [A forced recovery used versions again (suspect-1)](forced-recovery-versions.md)
-- [A forced recovery refuses shards without a common batch](forced-recovery-without-common-batch.md)
-- [Commits after a forced recovery were never stored (data-5)](forced-recovery.md)
-- [A queue partition that could not form made its healthy members unready](forming-partition-makes-stores-unready.md)
-- [Go watches had no progress marks on an idle cluster](go-idle-progress-marks.md)
-- [An append to a returned key overwrote the next field](go-result-aliasing.md)
-- [Go leaked long snapshots while a store was paused](go-snapshot-resends.md)
-- [Stock gRPC calls that reached their deadline during layout changes](grpc-deadline-during-layout-changes.md)
-- [The tests of repairs tolerated a rebuild (test-6)](hidden-rebuilds-in-tests.md)
-- [A restore's hold made b5e2587 refuse its archive](hold-beside-the-marker.md)
-- [A restarted store never caught up while the leader's log reads hung](hung-log-reads-of-the-leader.md)
-- [A commit that ran was answered with ID_EXPIRED](id-expires-during-call.md)
-- [An idle partition never counted a dead holder as lost](idle-partition-hid-dead-holder.md)
-- [An import never ended while outcomes were added faster than it copied (suspect-26)](import-behind-new-outcomes.md)
-- [Import accepted too late a deadline, and export printed no command for the rest](import-deadline-limit-and-export-advice.md)
-- [A delayed chunk overwrote a resumed import](import-delayed-chunk.md)
-- [Imports waited for a store whose table reads hung](import-from-hung-source.md)
-- [An import collapsed on a slow link](import-over-slow-link.md)
-- [Status printed a `cluster recover` that could not succeed (promise-4)](impossible-recover-command.md)
-- [Errors of the API with an imprecise reason](imprecise-api-errors.md)
-- [A damaged or partly copied log counted as intact](incomplete-log-counted-as-intact.md)
-- [Trailing whitespace in JSON took quadratic time](json-trailing-whitespace.md)
-- [TestKubernetesProbes found its port in use](kubernetes-test-ports.md)
-- [outage-1: streams stayed on a follower that was behind](lagging-stream-source.md)
-- [One large transaction under many watches exceeded the memory budget](large-event-with-many-watches.md)
-- [Concurrent large JSON requests starved their node](large-json-requests-starved-the-node.md)
-- [Lookups of a large outcome blocked reads](large-outcome-lookups.md)
-- [A second endpoint made a large read fail](large-read-with-two-endpoints.md)
-- [Large transactions exceed a small memory budget](large-transactions-exceed-small-memory.md)
-- [No node started on the last of three gateways](last-gateway-starts-no-node.md)
-- [A crash left a moved log for ever (promise-5)](leftover-moved-log.md)
-- [A function that leaves a task running commits its partial writes](leftover-task-writes.md)
-- [Unlimited retries were off, and a handler's TimeoutError was swallowed](library-timeout-values.md)
-- [Links under stale DNS led to the wrong store for good (outage-3)](link-to-the-wrong-store.md)
-- [Long reservations deferred too many writes](long-reservation-limit.md)
-- [A loss in one shard blocked the moves of other shards](loss-in-another-shard-blocked-moves.md)
-- [A lossy recovery during an upgrade used versions again](lossy-recovery-during-upgrade.md)
-- [A block that all copies have lost affects other work (partly fixed)](lost-block-affects-other-work.md)
-- [A lost request to resend waits for the timer (suspect-31)](lost-resend-request.md)
-- [A running majority waits for a missing store (suspect-20, suspect-27)](majority-waits-for-missing-store.md)
-- [A damaged manifest on every copy left nothing served (suspect-4)](manifest-mirror.md)
-- [A merge ended a long snapshot (suspect-28)](merge-ended-long-snapshot.md)
-- [A failover between releases can add to the lag of the expiry clock (open)](mixed-failover-adds-expiry-lag.md)
-- [On Mono, a watch over TLS did not start while the thread pool was busy](mono-watch-start-over-tls.md)
-- [A moved directory made a lossless recovery start a new history](moved-directory-started-new-history.md)
-- [A node with mostly retired store addresses waited in silence](node-with-retired-addresses.md)
-- [Obsolete deadlines filled the disks (outage-5)](obsolete-deadlines-filled-disks.md)
-- [Obsolete deadlines of one key kept expiry behind](obsolete-deadlines.md)
-- [A store deleted its data for an old topology (data-12)](old-topology-deleted-data.md)
-- [An older store in a cluster of version 5](older-store-in-version-5.md)
-- [An untested race, and a benchmark whose parts disagreed](outcome-expiry-race.md)
-- [An overload of large transactions was not refused](overload-of-large-transactions.md)
-- [An overload of conditions on large values kept moving the lease](overload-of-large-value-conditions.md)
-- [EXEC after a WATCH of an oversized key](oversized-watch.md)
-- [A function failed on a sum that included an expired value](own-add-on-expired-value.md)
-- [Packaging and platforms](packaging.md)
-- [A store that died during the creation of a partition left the others unready (outage-22)](partition-creation-loses-member.md)
-- [One command failed its whole pipeline](pipeline-errors.md)
-- [Placement relied on stores with full disks (outage-11)](placement-on-full-disks.md)
-- [A store with hung disk writes blocks the rebuild or removal of another](placement-on-hung-disks.md)
-- [Where a store discards data](places-that-discard-data.md)
-- [The simulation did not recognize a planted loss of commits](planted-bug-has-new-symptom.md)
-- [A damaged position on every copy lost all rows](position-lost-on-all-copies.md)
-- [PostgreSQL: a base backup was taken for a standby (outage-17)](postgres-base-backup-taken-for-standby.md)
+- [Approved stops ended all commits (outage-9)](bugs/approved-stops-ended-commits.md)
+- [A base that spanned a forced recovery was published](bugs/archive-base-across-recovery.md)
+- [An archiver exits after a forced recovery that has lost no commit](bugs/archive-discarded-batch-without-commit.md)
+- [An archiver hung after a forced recovery](bugs/archive-divergence-hang.md)
+- [Two archivers on a slow bucket contended for the head](bugs/archive-head-contention.md)
+- [An abandoned write moved the head back](bugs/archive-head-moved-back.md)
+- [Restarts of an archiver prolonged a dead hold](bugs/archive-hold-across-restarts.md)
+- [An archive on a hung mount blocked its commands](bugs/archive-hung-directory.md)
+- [An erasure waited for a renamed archive](bugs/archive-id-and-path.md)
+- [SeaweedFS hid objects behind delete markers](bugs/archive-incomplete-listing.md)
+- [The archive fell behind on a slow bucket](bugs/archive-lag-on-slow-bucket.md)
+- [A loss before the newest base went unnoticed](bugs/archive-loss-before-newest-base.md)
+- [A second archiver replaced a complete manifest](bugs/archive-manifest-overwritten.md)
+- [A late archiver mixed two histories](bugs/archive-mixed-histories.md)
+- [A disaster during an outage of the archive loses more than 5 s](bugs/archive-outage-loss.md)
+- [Archive files got the owner of an unrelated directory](bugs/archive-owner-from-other-directory.md)
+- [A snapshot of an archive's volume counted as a rename](bugs/archive-snapshot-taken-for-rename.md)
+- [A brief 404 for a manifest counted as a gap](bugs/archive-transient-404.md)
+- [An unreadable `erased` stopped archiving](bugs/archive-unreadable-fence.md)
+- [The archiver exited when a removed store's address served another cluster (outage-26)](bugs/archiver-exit-at-reused-address.md)
+- [set-partitions automatic had no effect under an older leader](bugs/automatic-partitions-under-older-leader.md)
+- [Concurrent transactions with many conditions collapsed into aborts](bugs/background-reads-collapse.md)
+- [One damaged copy failed a backup](bugs/backup-damaged-copy.md)
+- [A backup failed after it had replaced the earlier file](bugs/backup-directory-sync.md)
+- [One store with hung reads failed backups](bugs/backup-hung-reads.md)
+- [A backup did not start again if its store was killed or paused](bugs/backup-lost-connection.md)
+- [Blank RESP lines leaked the budget](bugs/blank-line-leak.md)
+- [A missed report postponed the reassignment of copies on a full disk](bugs/blocked-copies-on-silent-full-store.md)
+- [A proxy's page passed for an S3 response](bugs/bucket-proxy-responses.md)
+- [A store rejected its own cache list (suspect-32)](bugs/cache-list-with-long-keys.md)
+- [Calls beyond 5 s without CPU, and the checker's 8 s](bugs/call-duration-limit.md)
+- [A canceled call sent all other calls to the next node](bugs/canceled-call-and-endpoint.md)
+- [C# never closed a dead connection while its calls were canceled](bugs/canceled-calls-keep-dead-connection.md)
+- [A canceled transaction reported a failure on an expired value](bugs/canceled-expiry-check.md)
+- [Changes of members that never completed (outage-12)](bugs/changes-that-never-completed.md)
+- [One failed read of a new table ended a store](bugs/checkpoint-read-error-ended-store.md)
+- [Clients did not reach a healthy endpoint](bugs/client-failover-to-healthy-node.md)
+- [A node or a backup used another cluster (data-10)](bugs/client-used-another-cluster.md)
+- [Clipped range deletes exceeded the size of a watch message](bugs/clipped-range-deletes.md)
+- [A command bound an empty store to its own cluster](bugs/command-bound-an-empty-store.md)
+- [A command returned before the copies of a split shard](bugs/command-returned-before-split-copies.md)
+- [Conditions on large values delayed every other commit](bugs/conditions-on-large-values.md)
+- [A forced recovery ignored `--copied-directories`](bugs/copy-decision-ignored.md)
+- [An exception from a C++ callback ended the process](bugs/cpp-callback-exception.md)
+- [The C++ library aborted the process](bugs/cpp-process-aborts.md)
+- [C++ stopped renewing a snapshot after one refusal](bugs/cpp-snapshot-renewal.md)
+- [C# accepted a client certificate from a server](bugs/csharp-certificate-usage.md)
+- [C# threw SocketException for a committed transaction](bugs/csharp-exception-after-commit.md)
+- [Damaged copies released the log (data-3)](bugs/damaged-copies-released-the-log.md)
+- [A dead store held the log during a move (outage-4, part of suspect-27)](bugs/dead-store-held-the-log-during-a-move.md)
+- [Keys outlast their deadlines after a reboot of all stores (no fix is possible)](bugs/deadlines-after-reboot-of-all-stores.md)
+- [A discarded membership made intact stores delete their logs](bugs/discarded-membership-deletes-logs.md)
+- [An empty snapshot ID read the current state](bugs/empty-snapshot-id.md)
+- [An empty store joined any cluster at its peers (suspect-5)](bugs/empty-store-joined-any-cluster.md)
+- [An empty store waited for an unreachable log replica](bugs/empty-store-waited-for-a-holder.md)
+- [Empty stores counted against the cluster](bugs/empty-stores-blocked-start.md)
+- [C++ and C# never tried the second address of a name](bugs/endpoint-addresses.md)
+- [Erased values stayed in feed cursors and in pg_stats (security-11)](bugs/erased-values-in-cursors-and-statistics.md)
+- [A failed unlink kept erased values, or blocked every erasure](bugs/erasure-after-failed-unlink.md)
+- [Backups from before a forced recovery kept erased values](bugs/erasure-after-forced-recovery.md)
+- [A cut-off archiver wrote erased rows afterwards (suspect-17)](bugs/erasure-cut-off-archiver.md)
+- [A PUT that the bucket executed late undid an erasure](bugs/erasure-delayed-put.md)
+- [`sudo seqkv erase` left files that their owner could not read (promise-6)](bugs/erasure-file-owners.md)
+- [An erasure without its lock undid another (security-9)](bugs/erasure-lost-lock.md)
+- [An erasure took what it could not see for erased (security-10)](bugs/erasure-missing-objects.md)
+- [A running or killed backup kept erased values (security-8)](bugs/erasure-partial-backups.md)
+- [`erase --backup *.backup` took files for prefixes](bugs/erasure-paths-as-prefixes.md)
+- [An erasure gave the archive of a quiet PostgreSQL cluster a gap](bugs/erasure-postgres-gap.md)
+- [A late PUT of a segment that the retention had deleted undid an erasure](bugs/erasure-put-after-retention.md)
+- [An erasure gave a stopped second archive a gap (data-18)](bugs/erasure-second-archiver.md)
+- [An erasure waited for writes and archivers that did not exist](bugs/erasure-waits-without-cause.md)
+- [An evicted HTTP call got a response without its body](bugs/evicted-call-empty-response.md)
+- [Example trades dropped a deadline and accepted a negative price](bugs/example-trades.md)
+- [An expired version was "unavailable" after a move (promise-2)](bugs/expired-version-after-move.md)
+- [The expiry clock skipped an outage of some stores](bugs/expiry-clock-after-restart.md)
+- [data-24: an unreachable copy made a snapshot expire](bugs/expiry-needs-every-holder.md)
+- [An expiry exceeded the size of a watch message](bugs/expiry-version-bytes.md)
+- [An import skipped keys that were live in the exported cluster](bugs/export-under-lagging-expiry-clock.md)
+- [Python and C# reported a failed add that depended on an expired key](bugs/failed-add-after-expired-read.md)
+- [A failed sync broke the chain of log segments](bugs/failed-log-sync.md)
+- [Frequent failovers delay the expiry of outcomes (open)](bugs/failovers-delay-outcome-expiry.md)
+- [Each failover between machines delayed all deadlines](bugs/failovers-delayed-deadlines.md)
+- [A malformed batch from a faulty sequencer stops every copy (suspect-22)](bugs/faulty-sequencer-stops-storage.md)
+- [Fewer replicas kept the stale copies (data-2)](bugs/fewer-replicas-kept-stale-copies.md)
+- [Finalization cut off an older archiver](bugs/finalize-and-archivers.md)
+- [One flipped bit per store lost thousands of intact rows](bugs/flipped-bit-lost-wide-range.md)
+- [The archiver continued a discarded history (data-7)](bugs/forced-recovery-archive.md)
+- [`cluster recover` succeeded while no shard could be read (suspect-2)](bugs/forced-recovery-cold-start.md)
+- [A recovered cluster had batches that no storage could apply](bugs/forced-recovery-missing-entries.md)
+- [A forced recovery from an old disk used versions again (suspect-1)](bugs/forced-recovery-old-disk.md)
+- [Failed transactions took effect after the recovery of a queue partition (data-6)](bugs/forced-recovery-queue.md)
+- [A refused `cluster recover` had already excluded the missing logs](bugs/forced-recovery-refusal.md)
+- [A second forced recovery hid what the first had discarded](bugs/forced-recovery-repeated.md)
+- [A forced recovery waited for a queue replica that had kept running](bugs/forced-recovery-running-survivor.md)
+- [A store without shards blocked a forced recovery](bugs/forced-recovery-store-without-shards.md)
+- [A forced recovery discarded commits that a running store had](bugs/forced-recovery-unapplied-entries.md)
+- [A forced recovery used versions again (suspect-1)](bugs/forced-recovery-versions.md)
+- [A forced recovery refuses shards without a common batch](bugs/forced-recovery-without-common-batch.md)
+- [A queue partition that could not form made its healthy members unready](bugs/forming-partition-makes-stores-unready.md)
+- [Go watches had no progress marks on an idle cluster](bugs/go-idle-progress-marks.md)
+- [An append to a returned key overwrote the next field](bugs/go-result-aliasing.md)
+- [Go leaked long snapshots while a store was paused](bugs/go-snapshot-resends.md)
+- [Stock gRPC calls that reached their deadline during layout changes](bugs/grpc-deadline-during-layout-changes.md)
+- [The tests of repairs tolerated a rebuild (test-6)](bugs/hidden-rebuilds-in-tests.md)
+- [A restore's hold made b5e2587 refuse its archive](bugs/hold-beside-the-marker.md)
+- [A restarted store never caught up while the leader's log reads hung](bugs/hung-log-reads-of-the-leader.md)
+- [A commit that ran was answered with ID_EXPIRED](bugs/id-expires-during-call.md)
+- [An idle partition never counted a dead holder as lost](bugs/idle-partition-hid-dead-holder.md)
+- [An import never ended while outcomes were added faster than it copied (suspect-26)](bugs/import-behind-new-outcomes.md)
+- [Import accepted too late a deadline, and export printed no command for the rest](bugs/import-deadline-limit-and-export-advice.md)
+- [A delayed chunk overwrote a resumed import](bugs/import-delayed-chunk.md)
+- [Imports waited for a store whose table reads hung](bugs/import-from-hung-source.md)
+- [An import collapsed on a slow link](bugs/import-over-slow-link.md)
+- [Status printed a `cluster recover` that could not succeed (promise-4)](bugs/impossible-recover-command.md)
+- [Errors of the API with an imprecise reason](bugs/imprecise-api-errors.md)
+- [A damaged or partly copied log counted as intact](bugs/incomplete-log-counted-as-intact.md)
+- [Trailing whitespace in JSON took quadratic time](bugs/json-trailing-whitespace.md)
+- [TestKubernetesProbes found its port in use](bugs/kubernetes-test-ports.md)
+- [outage-1: streams stayed on a follower that was behind](bugs/lagging-stream-source.md)
+- [One large transaction under many watches exceeded the memory budget](bugs/large-event-with-many-watches.md)
+- [Concurrent large JSON requests starved their node](bugs/large-json-requests-starved-the-node.md)
+- [Lookups of a large outcome blocked reads](bugs/large-outcome-lookups.md)
+- [A second endpoint made a large read fail](bugs/large-read-with-two-endpoints.md)
+- [Large transactions exceed a small memory budget](bugs/large-transactions-exceed-small-memory.md)
+- [No node started on the last of three gateways](bugs/last-gateway-starts-no-node.md)
+- [A crash left a moved log for ever (promise-5)](bugs/leftover-moved-log.md)
+- [A function that leaves a task running commits its partial writes](bugs/leftover-task-writes.md)
+- [Unlimited retries were off, and a handler's TimeoutError was swallowed](bugs/library-timeout-values.md)
+- [Links under stale DNS led to the wrong store for good (outage-3)](bugs/link-to-the-wrong-store.md)
+- [Long reservations deferred too many writes](bugs/long-reservation-limit.md)
+- [A loss in one shard blocked the moves of other shards](bugs/loss-in-another-shard-blocked-moves.md)
+- [A lossy recovery during an upgrade used versions again](bugs/lossy-recovery-during-upgrade.md)
+- [A block that all copies have lost affects other work (partly fixed)](bugs/lost-block-affects-other-work.md)
+- [A lost request to resend waits for the timer (suspect-31)](bugs/lost-resend-request.md)
+- [A running majority waits for a missing store (suspect-20, suspect-27)](bugs/majority-waits-for-missing-store.md)
+- [A damaged manifest on every copy left nothing served (suspect-4)](bugs/manifest-mirror.md)
+- [A merge ended a long snapshot (suspect-28)](bugs/merge-ended-long-snapshot.md)
+- [A failover between releases can add to the lag of the expiry clock (open)](bugs/mixed-failover-adds-expiry-lag.md)
+- [On Mono, a watch over TLS did not start while the thread pool was busy](bugs/mono-watch-start-over-tls.md)
+- [A moved directory made a lossless recovery start a new history](bugs/moved-directory-started-new-history.md)
+- [A node with mostly retired store addresses waited in silence](bugs/node-with-retired-addresses.md)
+- [Obsolete deadlines filled the disks (outage-5)](bugs/obsolete-deadlines-filled-disks.md)
+- [Obsolete deadlines of one key kept expiry behind](bugs/obsolete-deadlines.md)
+- [A store deleted its data for an old topology (data-12)](bugs/old-topology-deleted-data.md)
+- [An older store in a cluster of version 5](bugs/older-store-in-version-5.md)
+- [An untested race, and a benchmark whose parts disagreed](bugs/outcome-expiry-race.md)
+- [An overload of large transactions was not refused](bugs/overload-of-large-transactions.md)
+- [An overload of conditions on large values kept moving the lease](bugs/overload-of-large-value-conditions.md)
+- [EXEC after a WATCH of an oversized key](bugs/oversized-watch.md)
+- [A function failed on a sum that included an expired value](bugs/own-add-on-expired-value.md)
+- [Packaging and platforms](bugs/packaging.md)
+- [A store that died during the creation of a partition left the others unready (outage-22)](bugs/partition-creation-loses-member.md)
+- [One command failed its whole pipeline](bugs/pipeline-errors.md)
+- [Placement relied on stores with full disks (outage-11)](bugs/placement-on-full-disks.md)
+- [A store with hung disk writes blocks the rebuild or removal of another](bugs/placement-on-hung-disks.md)
+- [Where a store discards data](bugs/places-that-discard-data.md)
+- [The simulation did not recognize a planted loss of commits](bugs/planted-bug-has-new-symptom.md)
+- [A damaged position on every copy lost all rows](bugs/position-lost-on-all-copies.md)
+- [PostgreSQL: a base backup was taken for a standby (outage-17)](bugs/postgres-base-backup-taken-for-standby.md)
 - [PostgreSQL: an empty server started a second cluster](bugs/postgres-empty-server-started-cluster.md)
-- [PostgreSQL: a long backup slowed each flush (outage-19)](postgres-flush-during-long-backup.md)
-- [PostgreSQL: deletes cannot free a full volume (open)](postgres-full-volume.md)
-- [PostgreSQL: a gateway marked the server that had every commit](postgres-intact-server-marked.md)
-- [PostgreSQL: conditions and reads on many large values stalled other clients](postgres-large-values-block-reads.md)
-- [PostgreSQL: gateways with different login roles blocked each other](postgres-login-roles.md)
-- [PostgreSQL: a loss of commits went unnoticed after a log cleanup (data-9)](postgres-loss-after-log-cleanup.md)
-- [PostgreSQL: losses that no gateway has witnessed (suspect-3)](postgres-loss-without-witness.md)
-- [PostgreSQL: a lost expiry went unnoticed after a gateway restart](postgres-lost-expiry-after-restart.md)
-- [A node joined the old cluster at reused gateway addresses](postgres-reused-gateway-address.md)
-- [PostgreSQL: each silent host delayed a failover by 2 s](postgres-silent-hosts.md)
-- [PostgreSQL: a gateway with a slow link kept the flush (outage-18)](postgres-slow-flush-owner.md)
-- [PostgreSQL: a gateway on a slow link never caught up](postgres-slow-link.md)
-- [PostgreSQL: a standby on the old timeline confirmed commits (data-8)](postgres-standby-on-old-timeline.md)
-- [PostgreSQL: four suspected outages (suspect-29)](postgres-suspected-outages.md)
-- [PostgreSQL fault tests assumed that the log had not rotated](postgres-tests-missed-rotation.md)
-- [PostgreSQL: the upgrade of a gateway stopped logical subscribers](postgres-upgrade-stopped-subscribers.md)
-- [PostgreSQL: a resumed watch exceeded the documented connections (promise-12)](postgres-watch-connections.md)
-- [Python wrote the name of an enum member](python-enum-arguments.md)
-- [Overlapping reads of a Python transaction lost updates](python-overlapping-reads.md)
-- [A seqkv error hung a Python process pool](python-picklable-errors.md)
-- [Range deletes across many shards stopped a store](range-deletes-across-shards.md)
-- [Many range deletes filled the disk](range-deletes-filled-the-disk.md)
-- [Range deletes on a full disk exceeded --memory](range-deletes-on-a-full-disk-exceeded-memory.md)
-- [A pause of the controller started the rebuild of a running store](rebuild-after-controller-pause.md)
-- [`cluster recover` failed although the missing replica had returned](recovery-refused-after-return.md)
-- [A removal was accepted while the full spare was silent](removal-beside-silent-full-store.md)
-- [Small damage made every store discard all its rows (data-4)](repair-discarded-all-rows.md)
-- [A repeated Redis command applies twice](repeated-redis-command.md)
-- [`cluster replace` was refused after a forced recovery of five replicas](replace-refused-after-recovery.md)
-- [`cluster replace` waits for another lost store](replace-waits-for-other-lost-store.md)
-- [The reserve of a full disk (suspect-24)](reserve-of-a-full-disk.md)
-- [Restore and export never completed on a slow link](restore-and-export-on-slow-link.md)
-- [A restore dropped the batches after the last commit](restore-batches-after-last-commit.md)
-- [A damaged segment hid its intact duplicates](restore-damaged-duplicate-segment.md)
-- [A restore failed on a slow cluster](restore-fenced-by-itself.md)
-- [A restored cluster decides a lost ID that is dated ahead](restore-id-dated-ahead.md)
-- [A restore cannot connect over a long round trip](restore-long-round-trip.md)
-- [A restore by time included later commits of the second release](restore-time-of-second-release.md)
-- [A brief 404 ended a restore](restore-transient-404.md)
-- [Restores under a clock that is behind reused versions](restore-under-earlier-clock.md)
-- [A restore gave up at EIO, and wrote a redirected file unchecked](restore-unreadable-base-and-redirected-file.md)
-- [Earlier releases missed a resumed base](resumed-manifest-for-earlier-releases.md)
-- [The retention deleted the input of a running restore](retention-deletes-restore-input.md)
-- [The retention of a full archive looked like a loss](retention-on-full-volume.md)
-- [The retention deleted unrelated files, and stopped at an undeletable one](retention-unrelated-and-undeletable-objects.md)
-- [A returning gateway steps cluster time (open)](returning-gateway-steps-cluster-time.md)
-- [A returning store made keys expire early](returning-store-expires-keys-early.md)
-- [Connections of a revoked token kept clients out](revoked-connections.md)
-- [A slow leader keeps its role after alternating faults](role-stays-after-alternating-faults.md)
-- [A rollback during the recovery of a shard (suspect-12)](rollback-during-shard-recovery.md)
-- [Scan pages with deadlines exceeded 4 MiB](scan-page-deadlines.md)
-- [The second read of a transaction returns an expired key](second-read-of-expired-key.md)
-- [The undo of a second exploit reinstated the first](second-undo-reinstates-exploit.md)
-- [outage-6: a sequencer that could not read kept the lease](sequencer-that-cannot-read.md)
-- [A sequencer that received no large packets kept the lease](sequencer-without-drain.md)
-- [Shared ranges exceeded a store's memory (suspect-19)](shared-ranges-exceeded-memory.md)
-- [A store with hung reads did not exit after SIGTERM (suspect-28)](shutdown-with-hung-reads.md)
-- [Storage skipped commits after a full disk (data-1)](skipped-commits-after-full-disk.md)
-- [A slow link to the first endpoint prevented failover](slow-endpoint-failover.md)
-- [Suspected regressions of large commits (refuted)](slow-follower-without-spare-cpu.md)
-- [A test's slow link was slower under load](slow-link-proxy-accumulates-latency.md)
-- [A restarted store never caught up while all log reads were slow](slow-log-reads-stopped-recovery.md)
-- [A watch never advanced while all log reads were slow](slow-log-reads-stopped-watches.md)
-- [Slow retries, and retries against range deletes, starved](slow-retries-starve.md)
-- [An open watch interrupts slow uploads in C++ and C#](slow-upload-beside-watch.md)
-- [A commit that was slow to upload never committed](slow-upload.md)
-- [Small range deletes exceeded the memory budget (outage-14)](small-range-deletes.md)
-- [A spare log store ignored the zones (outage-21)](spare-log-store-ignored-zones.md)
-- [A stale copy of an earlier release is imported (open)](stale-copy-is-imported.md)
-- [A marker that a rollback left blocked a restart](stale-loss-marker.md)
-- [A stall of all disks marked the reading stores slow](stall-of-all-disks.md)
-- [outage-2: a leader whose entries did not pass kept its role](stalled-leader.md)
-- [The retention of an earlier release looked like a loss](start-under-earlier-retention.md)
-- [A store that was always behind never became ready (suspect-26)](steady-lag-never-ready.md)
-- [A stop just after another store's failure (suspect-21)](stop-just-after-a-failure.md)
-- [Panics and exits of storage on a faulty disk (suspect-23)](storage-exits-on-disk-faults.md)
-- [outage-7: nodes, watches and the archiver stayed on a store that could not read](store-that-cannot-read.md)
-- [A leaving leader hands over to a voter that cannot win](successor-without-quorum.md)
-- [Suspected gaps in the limits of the API (suspect-18, suspect-19)](suspected-api-limits.md)
-- [Suspected bugs without a test](suspected-bugs.md)
-- [An import into tables takes at least 10 s per shard (test-4)](ten-seconds-per-shard.md)
-- [A revoked token on a quiet node](token-reload.md)
-- [The trade recipe made an expiring item permanent](trade-recipe-deadline.md)
-- [data-11: an unreachable replica made a truncation final](truncation-needs-every-holder.md)
-- [Work for clients without a token](unauthenticated-work.md)
-- [Memory that the budget did not count](uncounted-request-memory.md)
-- [An undone trade could run again](undo-deleted-idempotency-keys.md)
-- [The rollback recipe undid too much and too little](undo-recipe.md)
-- [A misspelled subcommand exited with 0](unknown-subcommand.md)
-- [One bad sector or bit ended a store at every start (outage-13)](unreadable-files-at-start.md)
-- [One unreadable outcome blocked a node's other lookups](unreadable-outcome-blocks-lookups.md)
-- [An unserved shard with only recent rows (outage-23, partly fixed)](unserved-shard-with-recent-rows.md)
-- [Unusable certificates and partial token lines](unusable-credentials.md)
-- [Data that is a UUIDv7 counts as an idempotency key (no fix is possible)](uuid-data-as-idempotency-key.md)
-- [One large event stopped a watch on a slow link](watch-large-event-on-slow-link.md)
-- [A watch missed commits made after the call had returned](watch-start-in-libraries.md)
+- [PostgreSQL: a long backup slowed each flush (outage-19)](bugs/postgres-flush-during-long-backup.md)
+- [PostgreSQL: deletes cannot free a full volume (open)](bugs/postgres-full-volume.md)
+- [PostgreSQL: a gateway marked the server that had every commit](bugs/postgres-intact-server-marked.md)
+- [PostgreSQL: conditions and reads on many large values stalled other clients](bugs/postgres-large-values-block-reads.md)
+- [PostgreSQL: gateways with different login roles blocked each other](bugs/postgres-login-roles.md)
+- [PostgreSQL: a loss of commits went unnoticed after a log cleanup (data-9)](bugs/postgres-loss-after-log-cleanup.md)
+- [PostgreSQL: losses that no gateway has witnessed (suspect-3)](bugs/postgres-loss-without-witness.md)
+- [PostgreSQL: a lost expiry went unnoticed after a gateway restart](bugs/postgres-lost-expiry-after-restart.md)
+- [A node joined the old cluster at reused gateway addresses](bugs/postgres-reused-gateway-address.md)
+- [PostgreSQL: each silent host delayed a failover by 2 s](bugs/postgres-silent-hosts.md)
+- [PostgreSQL: a gateway with a slow link kept the flush (outage-18)](bugs/postgres-slow-flush-owner.md)
+- [PostgreSQL: a gateway on a slow link never caught up](bugs/postgres-slow-link.md)
+- [PostgreSQL: a standby on the old timeline confirmed commits (data-8)](bugs/postgres-standby-on-old-timeline.md)
+- [PostgreSQL: four suspected outages (suspect-29)](bugs/postgres-suspected-outages.md)
+- [PostgreSQL fault tests assumed that the log had not rotated](bugs/postgres-tests-missed-rotation.md)
+- [PostgreSQL: the upgrade of a gateway stopped logical subscribers](bugs/postgres-upgrade-stopped-subscribers.md)
+- [PostgreSQL: a resumed watch exceeded the documented connections (promise-12)](bugs/postgres-watch-connections.md)
+- [Python wrote the name of an enum member](bugs/python-enum-arguments.md)
+- [Overlapping reads of a Python transaction lost updates](bugs/python-overlapping-reads.md)
+- [A seqkv error hung a Python process pool](bugs/python-picklable-errors.md)
+- [Range deletes across many shards stopped a store](bugs/range-deletes-across-shards.md)
+- [Many range deletes filled the disk](bugs/range-deletes-filled-the-disk.md)
+- [Range deletes on a full disk exceeded --memory](bugs/range-deletes-on-a-full-disk-exceeded-memory.md)
+- [A pause of the controller started the rebuild of a running store](bugs/rebuild-after-controller-pause.md)
+- [`cluster recover` failed although the missing replica had returned](bugs/recovery-refused-after-return.md)
+- [A removal was accepted while the full spare was silent](bugs/removal-beside-silent-full-store.md)
+- [Small damage made every store discard all its rows (data-4)](bugs/repair-discarded-all-rows.md)
+- [A repeated Redis command applies twice](bugs/repeated-redis-command.md)
+- [`cluster replace` was refused after a forced recovery of five replicas](bugs/replace-refused-after-recovery.md)
+- [`cluster replace` waits for another lost store](bugs/replace-waits-for-other-lost-store.md)
+- [The reserve of a full disk (suspect-24)](bugs/reserve-of-a-full-disk.md)
+- [Restore and export never completed on a slow link](bugs/restore-and-export-on-slow-link.md)
+- [A restore dropped the batches after the last commit](bugs/restore-batches-after-last-commit.md)
+- [A damaged segment hid its intact duplicates](bugs/restore-damaged-duplicate-segment.md)
+- [A restore failed on a slow cluster](bugs/restore-fenced-by-itself.md)
+- [A restored cluster decides a lost ID that is dated ahead](bugs/restore-id-dated-ahead.md)
+- [A restore cannot connect over a long round trip](bugs/restore-long-round-trip.md)
+- [A restore by time included later commits of the second release](bugs/restore-time-of-second-release.md)
+- [A brief 404 ended a restore](bugs/restore-transient-404.md)
+- [Restores under a clock that is behind reused versions](bugs/restore-under-earlier-clock.md)
+- [A restore gave up at EIO, and wrote a redirected file unchecked](bugs/restore-unreadable-base-and-redirected-file.md)
+- [Earlier releases missed a resumed base](bugs/resumed-manifest-for-earlier-releases.md)
+- [The retention deleted the input of a running restore](bugs/retention-deletes-restore-input.md)
+- [The retention of a full archive looked like a loss](bugs/retention-on-full-volume.md)
+- [The retention deleted unrelated files, and stopped at an undeletable one](bugs/retention-unrelated-and-undeletable-objects.md)
+- [A returning gateway steps cluster time (open)](bugs/returning-gateway-steps-cluster-time.md)
+- [A returning store made keys expire early](bugs/returning-store-expires-keys-early.md)
+- [Connections of a revoked token kept clients out](bugs/revoked-connections.md)
+- [A slow leader keeps its role after alternating faults](bugs/role-stays-after-alternating-faults.md)
+- [A rollback during the recovery of a shard (suspect-12)](bugs/rollback-during-shard-recovery.md)
+- [Scan pages with deadlines exceeded 4 MiB](bugs/scan-page-deadlines.md)
+- [The second read of a transaction returns an expired key](bugs/second-read-of-expired-key.md)
+- [The undo of a second exploit reinstated the first](bugs/second-undo-reinstates-exploit.md)
+- [outage-6: a sequencer that could not read kept the lease](bugs/sequencer-that-cannot-read.md)
+- [A sequencer that received no large packets kept the lease](bugs/sequencer-without-drain.md)
+- [Shared ranges exceeded a store's memory (suspect-19)](bugs/shared-ranges-exceeded-memory.md)
+- [A store with hung reads did not exit after SIGTERM (suspect-28)](bugs/shutdown-with-hung-reads.md)
+- [Storage skipped commits after a full disk (data-1)](bugs/skipped-commits-after-full-disk.md)
+- [A slow link to the first endpoint prevented failover](bugs/slow-endpoint-failover.md)
+- [Suspected regressions of large commits (refuted)](bugs/slow-follower-without-spare-cpu.md)
+- [A test's slow link was slower under load](bugs/slow-link-proxy-accumulates-latency.md)
+- [A restarted store never caught up while all log reads were slow](bugs/slow-log-reads-stopped-recovery.md)
+- [A watch never advanced while all log reads were slow](bugs/slow-log-reads-stopped-watches.md)
+- [Slow retries, and retries against range deletes, starved](bugs/slow-retries-starve.md)
+- [An open watch interrupts slow uploads in C++ and C#](bugs/slow-upload-beside-watch.md)
+- [A commit that was slow to upload never committed](bugs/slow-upload.md)
+- [Small range deletes exceeded the memory budget (outage-14)](bugs/small-range-deletes.md)
+- [A spare log store ignored the zones (outage-21)](bugs/spare-log-store-ignored-zones.md)
+- [A stale copy of an earlier release is imported (open)](bugs/stale-copy-is-imported.md)
+- [A marker that a rollback left blocked a restart](bugs/stale-loss-marker.md)
+- [A stall of all disks marked the reading stores slow](bugs/stall-of-all-disks.md)
+- [outage-2: a leader whose entries did not pass kept its role](bugs/stalled-leader.md)
+- [The retention of an earlier release looked like a loss](bugs/start-under-earlier-retention.md)
+- [A store that was always behind never became ready (suspect-26)](bugs/steady-lag-never-ready.md)
+- [A stop just after another store's failure (suspect-21)](bugs/stop-just-after-a-failure.md)
+- [Panics and exits of storage on a faulty disk (suspect-23)](bugs/storage-exits-on-disk-faults.md)
+- [outage-7: nodes, watches and the archiver stayed on a store that could not read](bugs/store-that-cannot-read.md)
+- [A leaving leader hands over to a voter that cannot win](bugs/successor-without-quorum.md)
+- [Suspected gaps in the limits of the API (suspect-18, suspect-19)](bugs/suspected-api-limits.md)
+- [Suspected bugs without a test](bugs/suspected-bugs.md)
+- [An import into tables takes at least 10 s per shard (test-4)](bugs/ten-seconds-per-shard.md)
+- [A revoked token on a quiet node](bugs/token-reload.md)
+- [The trade recipe made an expiring item permanent](bugs/trade-recipe-deadline.md)
+- [data-11: an unreachable replica made a truncation final](bugs/truncation-needs-every-holder.md)
+- [Work for clients without a token](bugs/unauthenticated-work.md)
+- [Memory that the budget did not count](bugs/uncounted-request-memory.md)
+- [An undone trade could run again](bugs/undo-deleted-idempotency-keys.md)
+- [The rollback recipe undid too much and too little](bugs/undo-recipe.md)
+- [A misspelled subcommand exited with 0](bugs/unknown-subcommand.md)
+- [One bad sector or bit ended a store at every start (outage-13)](bugs/unreadable-files-at-start.md)
+- [One unreadable outcome blocked a node's other lookups](bugs/unreadable-outcome-blocks-lookups.md)
+- [An unserved shard with only recent rows (outage-23, partly fixed)](bugs/unserved-shard-with-recent-rows.md)
+- [Unusable certificates and partial token lines](bugs/unusable-credentials.md)
+- [Data that is a UUIDv7 counts as an idempotency key (no fix is possible)](bugs/uuid-data-as-idempotency-key.md)
+- [One large event stopped a watch on a slow link](bugs/watch-large-event-on-slow-link.md)
+- [A watch missed commits made after the call had returned](bugs/watch-start-in-libraries.md)

@@ -45,7 +45,7 @@ one. That store was cut off for 8 s, the others slowed down meanwhile, and at it
 tenth of the partition. A clock is now corrected only while every store is live, and by at most 100 ms per
 comparison. Two cases can still step: a gateway that returns after more than 10 minutes without a restart, and a
 store that makes up for lost time while it receives but cannot send. Deadlines no longer follow such steps
-([expiry](expiry.md#clocks)). [Both were run](returning-gateway-steps-cluster-time.md).
+([expiry](expiry.md#clocks)). [Both were run](bugs/returning-gateway-steps-cluster-time.md).
 
 ## A horizon that never caught up
 

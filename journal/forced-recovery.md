@@ -6,7 +6,7 @@
 
 **Cause.** The recovered log used the lost sequences again, and storage waited for "the next" one. Only a start compared storage with the log.
 
-**Fix.** One mechanism serves this bug and those in [forced-recovery-versions](forced-recovery-versions.md), [forced-recovery-cold-start](forced-recovery-cold-start.md), [forced-recovery-queue](forced-recovery-queue.md) and [forced-recovery-archive](forced-recovery-archive.md).
+**Fix.** One mechanism serves this bug and those in [forced-recovery-versions](bugs/forced-recovery-versions.md), [forced-recovery-cold-start](bugs/forced-recovery-cold-start.md), [forced-recovery-queue](bugs/forced-recovery-queue.md) and [forced-recovery-archive](bugs/forced-recovery-archive.md).
 
 1. The fence of a forced recovery raises the Raft term by 2^20, or by 2^40 if the silent, empty and damaged voters are a quorum. The term is durable before anything is copied, so the fact outlives the command and any crash.
 2. Until a record follows that term, the log takes no proposal and passes no barrier.
@@ -16,7 +16,7 @@
 
 **Options rejected, by reasoning.**
 
-- A check in the command before it forces: the uncommitted end of the logs is unknown then, and a crash would skip the rest. The stores now make [such a check](forced-recovery-refusal.md) in addition.
+- A check in the command before it forces: the uncommitted end of the logs is unknown then, and a crash would skip the rest. The stores now make [such a check](bugs/forced-recovery-refusal.md) in addition.
 - Refusing whenever storage is ahead: with a dedicated log every copy is ahead, so a cluster that has all its data would need a backup.
 - A jump of the sequence too: every stream relies on consecutive positions, and storage with discarded commits would be rebuilt without a word.
 - A new cluster ID: it is in every identity file and handshake, and would require a restart of all nodes.

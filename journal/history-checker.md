@@ -188,7 +188,7 @@ table. Only the same goroutine ingests tables, and every compaction ends its out
 
 One interval was open: Pebble reports the end of a compaction before it lists the outputs. The first expiry after
 a start could then miss an output that crossed the end of the span, and a failed read in that instant would have
-lost unexpired outcomes. The expiry now takes Pebble's mutex in between. This was found by reading, and got [its test](outcome-expiry-race.md) later.
+lost unexpired outcomes. The expiry now takes Pebble's mutex in between. This was found by reading, and got [its test](bugs/outcome-expiry-race.md) later.
 
 ### Runs
 

@@ -53,4 +53,4 @@ By reading, against the rule that no wait depends on work that nothing forces to
 | Proposals, barriers and wait lists | Deadlines that the monitor's tick enforces | Unchanged |
 | Shutdown | A peer's rebuild or recovery | Bounded by the shutdown timeout |
 | Recovery of a replica | Its peers | Deliberate, with an override |
-| First catch-up after a start | One tick with a lag of at most 50 ms | Later also [a steady lag of up to 1 s](steady-lag-never-ready.md) |
+| First catch-up after a start | One tick with a lag of at most 50 ms | Later also [a steady lag of up to 1 s](bugs/steady-lag-never-ready.md) |

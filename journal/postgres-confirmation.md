@@ -60,4 +60,4 @@ Each was removed from `session.sendConfirmed` in turn.
 
 A failover manager that promotes a standby which is behind, or leaves the old primary a standby of its
 own, breaks the premise. A running gateway detects the first (its last record is missing or has another
-token) and [marks the server](postgres-lost-commits.md). The second needs [other evidence](postgres-loss-without-witness.md).
+token) and [marks the server](postgres-lost-commits.md). The second needs [other evidence](bugs/postgres-loss-without-witness.md).

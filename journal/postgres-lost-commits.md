@@ -33,7 +33,7 @@ would not expire all lost ones. Cluster time moves forward to that ID time.
 
 ## Not covered
 
-- A loss while no gateway kept running, unless [other evidence](postgres-loss-without-witness.md) is left. A new timeline shows that a promotion happened, not whether it lost anything,
+- A loss while no gateway kept running, unless [other evidence](bugs/postgres-loss-without-witness.md) is left. A new timeline shows that a promotion happened, not whether it lost anything,
   and refusing every one would turn each correct failover with restarted gateways into a manual step.
 - A gateway that had not read the lost records serves until another one marks the server. Waiting for all members after each
   promotion would narrow that, but needs a timeout, which adds seconds to a failover that coincides with a dead gateway.

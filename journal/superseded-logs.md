@@ -1,6 +1,6 @@
 # A discarded majority must not take the term of a recovery
 
-**Problem.** An independent model-run test of the [fix for discarded memberships](discarded-membership-deletes-logs.md) found it. The lost history had moved the commit log from stores 1, 2 and 3 to stores 1, 4 and 5. Recovery was forced on 2 and 3, which acknowledged 21 commits. Then all five were started, against the manual, with 4, 5 and 1 first. Reads returned a discarded value. Stores 2 and 3 exited, although only they had the later commits, and at least one advised moving its directory away.
+**Problem.** An independent model-run test of the [fix for discarded memberships](bugs/discarded-membership-deletes-logs.md) found it. The lost history had moved the commit log from stores 1, 2 and 3 to stores 1, 4 and 5. Recovery was forced on 2 and 3, which acknowledged 21 commits. Then all five were started, against the manual, with 4, 5 and 1 first. Reads returned a discarded value. Stores 2 and 3 exited, although only they had the later commits, and at least one advised moving its directory away.
 
 **Cause.** A [lossy recovery](forced-recovery.md) is recorded only in the term. Stores 1, 4 and 5 are a complete group with intact logs. They took that term from the probes of 2 and 3, saw no log with an entry of it, and so took it for a recovery whose command had died, which a group must complete. Their leader's first entry then made their log the most up-to-date one.
 

@@ -25,4 +25,4 @@ interpreter. A C++ child gets an error instead of new connections, because the p
 An `async void` method reports only to the current `SynchronizationContext`, so the C# function runs in a wrapper of the
 caller's. Without a context of the caller, that adds a thread-pool dispatch to each `await`, which was not timed.
 
-For the tasks that this cannot find, see [leftover-task-writes.md](leftover-task-writes.md).
+For the tasks that this cannot find, see [leftover-task-writes.md](bugs/leftover-task-writes.md).

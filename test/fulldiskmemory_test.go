@@ -22,7 +22,7 @@ import (
 )
 
 // On a full disk, these ranges become range tombstones, which Pebble keeps on the heap.
-// See journal/range-deletes-on-a-full-disk-exceeded-memory.md.
+// See journal/bugs/range-deletes-on-a-full-disk-exceeded-memory.md.
 func TestKnownIssueRangeDeletesOnFullDiskExceedMemory(t *testing.T) {
 	t.Parallel()
 	const (

@@ -33,7 +33,7 @@ func startSpareStore(t *testing.T, cluster *harness.Cluster) string {
 	return cluster.GetAdvertisedAddress(store)
 }
 
-// See journal/replace-waits-for-other-lost-store.md.
+// See journal/bugs/replace-waits-for-other-lost-store.md.
 func TestKnownIssueReplaceWaitsForOtherLostStore(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{Options: devcluster.Options{StoreCount: 5, Replicas: 5}})

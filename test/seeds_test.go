@@ -77,7 +77,7 @@ func TestSeedsThatHaveFailed(t *testing.T) {
 	}
 }
 
-// This is the first round of seed 171000. See journal/ten-seconds-per-shard.md.
+// This is the first round of seed 171000. See journal/bugs/ten-seconds-per-shard.md.
 func TestKnownIssueImportsTakeTenSecondsPerShard(t *testing.T) {
 	t.Parallel()
 	skipWithRaceDetector(t)

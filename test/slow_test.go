@@ -65,7 +65,7 @@ func TestLeaseLeavesSlowPreferredNode(t *testing.T) {
 	checkHistory(t, cluster, withFaults)
 }
 
-// Each leader in turn is slow until it has handed over. See journal/role-stays-after-alternating-faults.md.
+// Each leader in turn is slow until it has handed over. See journal/bugs/role-stays-after-alternating-faults.md.
 func TestKnownIssueRoleStaysAfterAlternatingSlowness(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{})

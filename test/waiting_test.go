@@ -42,7 +42,7 @@ func TestStoreRestartsAfterLossOfTwoOfFiveReplicas(t *testing.T) {
 	checkHistory(t, cluster, withFaults)
 }
 
-// In each case a majority runs with intact disks. See journal/majority-waits-for-missing-store.md.
+// In each case a majority runs with intact disks. See journal/bugs/majority-waits-for-missing-store.md.
 func TestKnownIssueMajorityWaitsForMissingStore(t *testing.T) {
 	t.Parallel()
 	for name, scenario := range map[string]struct {

@@ -26,7 +26,7 @@ import (
 )
 
 // An erasure cannot cancel a request to a bucket. So each process that writes rows to one keeps a record there of how
-// long its requests can take effect. See journal/erasure-delayed-put.md.
+// long its requests can take effect. See journal/bugs/erasure-delayed-put.md.
 
 const (
 	writerDirectory = "writer"

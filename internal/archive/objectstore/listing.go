@@ -10,7 +10,7 @@ import (
 )
 
 // SeaweedFS counts deleted objects against the size of a page, and then reports the short page as the last one. Its listing
-// of versions is complete, but scans the whole directory for each page. See journal/archive-incomplete-listing.md.
+// of versions is complete, but scans the whole directory for each page. See journal/bugs/archive-incomplete-listing.md.
 
 const (
 	// maxNamesForVersionCheck limits the listings whose end is checked against the versions, so that this scan stays short.

@@ -59,7 +59,7 @@ func (c *Client) getHedgeLink(index int64) *hedgeLink {
 }
 
 // hedger repeats a request at the other endpoints while the response to one attempt is slow to arrive. See
-// journal/slow-endpoint-failover.md.
+// journal/bugs/slow-endpoint-failover.md.
 type hedger[Response any, ResponsePointer messagePointer[Response]] struct {
 	client       *Client
 	method       frontend.Method

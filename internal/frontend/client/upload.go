@@ -12,7 +12,7 @@ const (
 )
 
 // uploadHistory tells which requests need the whole timeout of a call for one attempt. A node is silent during an
-// upload, whose progress the buffers of kernels and proxies hide. See journal/slow-upload.md.
+// upload, whose progress the buffers of kernels and proxies hide. See journal/bugs/slow-upload.md.
 type uploadHistory struct {
 	// slowRequestBytes is the size of the last slow request, or 0 if a similar one has been fast since.
 	slowRequestBytes atomic.Int64

@@ -9,7 +9,7 @@ import (
 
 // A transaction that has lost minSlowLossCount retries of MaxDelay or more gets a long reservation: it is exclusive for
 // one whole attempt, and older than every other one. It can defer an entry for seconds, so only one is active at a time,
-// and a pause of its own duration follows it. See journal/slow-retries-starve.md.
+// and a pause of its own duration follows it. See journal/bugs/slow-retries-starve.md.
 
 const (
 	// MaxLongDeferrals is the number of deferrals after which a long reservation overflows: the next write to its reads

@@ -14,7 +14,7 @@ import (
 
 // An entry does not show the size of the values that it refers to, and batches resolve in order. So a large entry
 // whose reads are slow is deferred, and its keys are read while no batch waits. Its resend uses those values like any
-// prefetched ones, with the later writes of the window laid over them. See journal/conditions-on-large-values.md.
+// prefetched ones, with the later writes of the window laid over them. See journal/bugs/conditions-on-large-values.md.
 
 const (
 	// maxBackgroundBytes is the size of the background reads from which an entry stays in its batch or is not read.

@@ -164,7 +164,7 @@ func TestRestartedStoreCatchesUpWhileLogReadsOfLeaderHang(t *testing.T) {
 	w.Apply(w.NewWinner(storetest.Put("key", "after the stop")))
 }
 
-// See journal/hung-log-reads-of-the-leader.md.
+// See journal/bugs/hung-log-reads-of-the-leader.md.
 func TestKnownIssueStoreWithHungLogReadsStaysReady(t *testing.T) {
 	t.Parallel()
 	c, _, faulty, healthy, restarted := restartDuringHungLogReads(t)

@@ -83,7 +83,7 @@ func TestFormingPartitionLeavesHealthyStoresReady(t *testing.T) {
 	c.waitUntilSettled(next.Version)
 }
 
-// See journal/forming-partition-makes-stores-unready.md.
+// See journal/bugs/forming-partition-makes-stores-unready.md.
 func TestKnownIssueNewPartitionWaitsForFaultyMember(t *testing.T) {
 	t.Parallel()
 	c, _ := startWithHungSpare(t, 4, 5*time.Second)
@@ -92,7 +92,7 @@ func TestKnownIssueNewPartitionWaitsForFaultyMember(t *testing.T) {
 	knownissue.ExpectFailure(t, "new-partition-waits-for-faulty-member", symptom)
 }
 
-// See journal/placement-on-hung-disks.md.
+// See journal/bugs/placement-on-hung-disks.md.
 func TestKnownIssueRemovalWaitsForSpareWithHungWrites(t *testing.T) {
 	t.Parallel()
 	c, _ := startWithHungSpare(t, 5, time.Hour)

@@ -16,7 +16,7 @@ import (
 )
 
 // A gateway that restarts forgets what it has confirmed. Its clients and the other servers keep evidence of that.
-// See journal/postgres-loss-without-witness.md.
+// See journal/bugs/postgres-loss-without-witness.md.
 
 // hostComparisonInterval is how often a running gateway asks the other hosts of the URL.
 const hostComparisonInterval = 5 * time.Second

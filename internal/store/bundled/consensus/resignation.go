@@ -10,7 +10,7 @@ import (
 )
 
 // Heartbeats have their own link, so they can pass while entries do not. A transfer first sends the uncommitted
-// entries, and so fails too. The other voters need none of those to elect a leader. See journal/stalled-leader.md.
+// entries, and so fails too. The other voters need none of those to elect a leader. See journal/bugs/stalled-leader.md.
 
 // Timeouts, in ticks.
 const (

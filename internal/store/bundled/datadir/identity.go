@@ -12,7 +12,7 @@ import (
 
 // A release takes a topology that it cannot validate for damage, and then deletes data by an older one. It refuses to
 // start only for an unknown format version of the identity file. So that version fences out earlier releases, and the
-// formats differ in nothing else. See journal/old-topology-deleted-data.md.
+// formats differ in nothing else. See journal/bugs/old-topology-deleted-data.md.
 const (
 	// IdentityFormat2 is refused by the releases before 97845f1.
 	IdentityFormat2 = 2

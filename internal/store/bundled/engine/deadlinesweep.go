@@ -18,7 +18,7 @@ import (
 
 // An entry of the expiry index is obsolete if its row is absent or has another deadline. A sweep reads the stored index
 // in chunks, and rewrites those in which a sample has enough such entries. It needs only the last checkpoint: earlier
-// snapshots do not see the rewrite, and a later put adds its entry again. See journal/obsolete-deadlines-filled-disks.md.
+// snapshots do not see the rewrite, and a later put adds its entry again. See journal/bugs/obsolete-deadlines-filled-disks.md.
 
 const (
 	// sweepChunkBytes limits the entries of one chunk. One below minGarbageBytes is not rewritten.

@@ -13,7 +13,7 @@ import (
 )
 
 // Only the manifest has the order of the tables, so one damaged bit in it would cost every row. Each manifest therefore
-// has a mirror, which is written and synced with it. See journal/manifest-mirror.md.
+// has a mirror, which is written and synced with it. See journal/bugs/manifest-mirror.md.
 
 const (
 	manifestPrefix = "MANIFEST-"

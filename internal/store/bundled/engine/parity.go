@@ -21,7 +21,7 @@ import (
 )
 
 // A lost block may have overwritten any key of its span, and a lost position invalidates every row. So each table has a
-// parity file, from which a repair restores its exact bytes. See journal/flipped-bit-lost-wide-range.md.
+// parity file, from which a repair restores its exact bytes. See journal/bugs/flipped-bit-lost-wide-range.md.
 //
 // A parity file has the XOR of the table's stripes, a 64-bit hash of each sector, the size of the table, and a hash of
 // all that. For a table of one stripe, that is a complete copy.

@@ -11,7 +11,7 @@ import (
 )
 
 // An engine that reads no table has no evidence that its disk is faster than that of a peer. So it reads one on
-// request. See journal/stall-of-all-disks.md.
+// request. See journal/bugs/stall-of-all-disks.md.
 
 // probeMemory is how long a slow probe counts. It exceeds the time for which a readTimer reports the same stall.
 const probeMemory = readIdleTimeout + readWindowCount*readWindow

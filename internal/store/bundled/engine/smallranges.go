@@ -9,7 +9,7 @@ import (
 )
 
 // Pebble keeps each range tombstone on the heap, and a read of a table decodes all of that table's. So a checkpoint
-// that has many deletes the stored rows of the small ones by key. See journal/small-range-deletes.md.
+// that has many deletes the stored rows of the small ones by key. See journal/bugs/small-range-deletes.md.
 
 const (
 	// maxBlindTombstones range tombstones of one checkpoint are written without a read.

@@ -11,7 +11,7 @@ import (
 )
 
 // A store can pass the barrier, and so answer heartbeats, while its reads fail. That is its own fault only if its
-// peers do better. See journal/store-that-cannot-read.md.
+// peers do better. See journal/bugs/store-that-cannot-read.md.
 
 const (
 	// Table reads are slow above slowTableFactor times the latency of the peers, plus slowTableMargin.

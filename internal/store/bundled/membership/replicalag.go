@@ -10,7 +10,7 @@ import (
 )
 
 // A replica that hears its leader reports itself as current, however far behind it is. So each process compares the
-// applied indexes in the reports. See journal/lagging-stream-source.md.
+// applied indexes in the reports. See journal/bugs/lagging-stream-source.md.
 
 const (
 	// maxReplicaLag is the lag, beyond twice the median of its group, at which streams leave a replica.

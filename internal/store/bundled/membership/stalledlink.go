@@ -12,7 +12,7 @@ import (
 )
 
 // A path that drops large packets stops LinkEnqueue, while reports still pass on LinkControl. The leader cannot notice
-// entries that never arrive, so the senders report it. See journal/stalled-leader.md.
+// entries that never arrive, so the senders report it. See journal/bugs/stalled-leader.md.
 
 const (
 	// linkStallTimeout is the silence after a ping from which LinkEnqueue of a live peer counts as stalled.

@@ -9,7 +9,7 @@ import (
 )
 
 // After a range delete, the log has supplied every row of that range, so a copy no longer lacks anything there.
-// See journal/lost-block-affects-other-work.md.
+// See journal/bugs/lost-block-affects-other-work.md.
 
 // recordDeletedLoss adds to d.deletedLoss the part of each lost range in each served extent that one of writes has
 // deleted entirely. The engine has applied writes. It requires d.applyMutex.

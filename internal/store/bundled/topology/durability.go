@@ -9,7 +9,7 @@ import (
 )
 
 // A majority of the copies of each shard is durable through the start of the log. Both the truncation of the log and
-// the deletion of leaving copies keep that true. See journal/fewer-replicas-kept-stale-copies.md.
+// the deletion of leaving copies keep that true. See journal/bugs/fewer-replicas-kept-stale-copies.md.
 
 // minDurableCopies keeps every commit on two disks.
 const minDurableCopies = 2

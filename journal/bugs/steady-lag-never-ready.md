@@ -1,6 +1,6 @@
 # A store that was always behind never became ready (suspect-26)
 
-**Found by** a model's [audit of the waits](log-bounds.md#audit-of-the-waits), and shown on real processes.
+**Found by** a model's [audit of the waits](../log-bounds.md#audit-of-the-waits), and shown on real processes.
 
 **Symptom.** A store restarted under load while the entries of one queue partition reached it late. After 45 s it still reported `storage is replaying`. Such a store imports nothing, and blocks a rolling restart.
 

@@ -1,6 +1,6 @@
 # A forced recovery refuses shards without a common batch
 
-**Found by** model-run tests of the [new forced recovery](forced-recovery.md).
+**Found by** model-run tests of the [new forced recovery](../forced-recovery.md).
 
 **Symptom.** Two of the three disks with the commit log and one shard are lost, and the third is behind. Another shard has applied later batches. `cluster recover` exits with 7, and the cluster needs a restore.
 

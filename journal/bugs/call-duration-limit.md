@@ -1,6 +1,6 @@
 # Calls beyond 5 s without CPU, and the checker's 8 s
 
-suspect-25 and test-5. Noted by models in the [history checker](history-checker.md).
+suspect-25 and test-5. Noted by models in the [history checker](../history-checker.md).
 
 **Runs.** With the checker's limit at 5 s, all 12 layouts of `TestFaults`, `TestRollingRestart`, `TestOverloadIsRefused` and `TestBacklogOutlastsLease` passed, two at a time on three cores. The last two also passed twice with all their callers on one thread. So calls that wait for the mutex of `wire.Conn.Write` were not reproduced without the race detector.
 

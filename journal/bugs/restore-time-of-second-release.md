@@ -4,7 +4,7 @@ suspect-7. Found by a model-run review of the code.
 
 **Symptom.** A real cluster of b5e2587 was archived while its expiry clock lagged by 20 s. `--until-time` exited with 0, and included an expiry and a commit that followed that time. The commit's ID had been created before it.
 
-**Cause.** That release dated batches by the expiry clock and did not record the lag. [The check of IDs](commit-times.md#older-archives) finds only those that are dated after the restore point.
+**Cause.** That release dated batches by the expiry clock and did not record the lag. [The check of IDs](../commit-times.md#older-archives) finds only those that are dated after the restore point.
 
 **Fix.** A restore by time fails if its last batch has no recorded lag. It names the version that is right if there was none.
 

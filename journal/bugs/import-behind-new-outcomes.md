@@ -1,6 +1,6 @@
 # An import never ended while outcomes were added faster than it copied (suspect-26)
 
-**Found by** a model's run with a [fast appender](automatic-placement.md), and shown on real processes.
+**Found by** a model's run with a [fast appender](../automatic-placement.md), and shown on real processes.
 
 **Symptom.** With `--copy-rate 128KiB` and one writer, the move of a shard of 2.5 MiB had not ended after 45 s.
 

@@ -13,8 +13,8 @@ Found by an independent model-run test of the core. It is open.
 | Proposed records | 27 |
 | The sequencer's background reads | 18 |
 
-The [budget](backlog-memory.md) gives the sequencer 40 MiB at any `--memory`: one partition's drain buffer and eight batches of 2 MiB. But each partition has such a buffer, a batch with a large entry has up to 4 MiB, and background reads hold up to 32 MiB. None of these limits shrinks with `--memory`.
+The [budget](../backlog-memory.md) gives the sequencer 40 MiB at any `--memory`: one partition's drain buffer and eight batches of 2 MiB. But each partition has such a buffer, a batch with a large entry has up to 4 MiB, and background reads hold up to 32 MiB. None of these limits shrinks with `--memory`.
 
-**Not fixed.** Their sum does not fit into 256 MiB beside storage, so a larger share is not enough. Smaller buffers were [rejected](backlog-memory.md#changes), because a standby must hold the batches of any holder. No code was tried.
+**Not fixed.** Their sum does not fit into 256 MiB beside storage, so a larger share is not enough. Smaller buffers were [rejected](../backlog-memory.md#changes), because a standby must hold the batches of any holder. No code was tried.
 
 **Test.** `TestKnownIssueLargeTransactionsExceedSmallMemory`.

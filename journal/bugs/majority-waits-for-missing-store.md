@@ -1,6 +1,6 @@
 # A running majority waits for a missing store (suspect-20, suspect-27)
 
-**Found by** a model's reading of [demotion.md](demotion.md), and shown on real processes.
+**Found by** a model's reading of [demotion.md](../demotion.md), and shown on real processes.
 
 **Symptom.** Nothing commits until the missing store returns or `cluster recover` runs.
 

@@ -14,7 +14,7 @@ Each cluster had six stores, four nodes and 100 clients that put 100 kB once per
 
 With only two clusters on those cores, the fault gave a mean of 0.03 s. Small puts never failed.
 
-So it is an overload of the CPU, which the earlier build has too. Nearly all failures were refusals of a store's 16 slots for large requests, and none came from the [node's window](overload-of-large-transactions.md). The fault lowers the capacity further. The probable reasons, which were not verified, are that two stores carry the nodes of three, and that [jitter shrinks the log's window](lanes.md#jitter-shrinks-the-window). Nothing was changed.
+So it is an overload of the CPU, which the earlier build has too. Nearly all failures were refusals of a store's 16 slots for large requests, and none came from the [node's window](overload-of-large-transactions.md). The fault lowers the capacity further. The probable reasons, which were not verified, are that two stores carry the nodes of three, and that [jitter shrinks the log's window](../lanes.md#jitter-shrinks-the-window). Nothing was changed.
 
 ## Refusals after a failover
 

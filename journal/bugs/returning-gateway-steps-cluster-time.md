@@ -1,6 +1,6 @@
 # A returning gateway steps cluster time (open)
 
-suspect-30. Noted by a model in the design of [cluster time](cluster-time.md), which names two cases.
+suspect-30. Noted by a model in the design of [cluster time](../cluster-time.md), which names two cases.
 
 **Runs.** Each had three stores with `--outcome-retention 30s`, and wall clocks that were set back by an hour. Eight clients added to a counter across the step, and a key got a TTL of 15 s just before it.
 

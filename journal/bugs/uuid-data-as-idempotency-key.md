@@ -1,6 +1,6 @@
 # Data that is a UUIDv7 counts as an idempotency key (no fix is possible)
 
-suspect-9. Noted by a model in the design of [idempotency keys](idempotency-keys.md).
+suspect-9. Noted by a model in the design of [idempotency keys](../idempotency-keys.md).
 
 **Symptom.** After `put order/1 UUID`, the first transaction with the idempotency key `order/1` gets `STATUS_DUPLICATE`.
 

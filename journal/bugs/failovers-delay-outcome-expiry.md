@@ -1,6 +1,6 @@
 # Frequent failovers delay the expiry of outcomes (open)
 
-suspect-30. Noted by a model in the design of [cluster time](cluster-time.md).
+suspect-30. Noted by a model in the design of [cluster time](../cluster-time.md).
 
 **Symptom.** After the retention was lowered to 10 s, with a failover every 3 s, an ID was not expired after 16 s. No outcome is wrong, but the disk space returns late.
 

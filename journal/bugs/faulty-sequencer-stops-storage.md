@@ -1,6 +1,6 @@
 # A malformed batch from a faulty sequencer stops every copy (suspect-22)
 
-**Found by** a model's [reading](invalid-input-to-storage.md).
+**Found by** a model's [reading](../invalid-input-to-storage.md).
 
 **Run.** A sequencer was patched to omit the results of adds. With a dedicated log, one add committed and all three stores of the shard exited. No input is known that makes the unchanged sequencer do this.
 

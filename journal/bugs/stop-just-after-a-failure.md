@@ -1,6 +1,6 @@
 # A stop just after another store's failure (suspect-21)
 
-Known from reading, in [demotion.md](demotion.md).
+Known from reading, in [demotion.md](../demotion.md).
 
 **Symptom.** A follower's disk stalled, and the leader got SIGTERM or was the subject of `can-stop` directly afterwards. The stop
 was approved, because the leader lists such a voter only after 1 to 2 s.

@@ -1,6 +1,6 @@
 # A refused `cluster recover` had already excluded the missing logs
 
-**Found by** an independent model-run test of the [new forced recovery](forced-recovery.md).
+**Found by** an independent model-run test of the [new forced recovery](../forced-recovery.md).
 
 **Symptom.** The command exited with 7 and advised starting a missing store. That store had every commit, but exited and asked for an empty directory. The cluster stayed down.
 

@@ -1,6 +1,6 @@
 # An unserved shard with only recent rows (outage-23, partly fixed)
 
-Found by an independent model-run test of durability and placement. [shard-recovery.md](shard-recovery.md) has the background.
+Found by an independent model-run test of durability and placement. [shard-recovery.md](../shard-recovery.md) has the background.
 
 **Symptom.** A shard that b5e2587 left unserved stayed so although all members computed the same digest. It had no row from
 before the retained log, and one member had been down for `--rebuild-delay` or had an emptied disk. Nothing said why.

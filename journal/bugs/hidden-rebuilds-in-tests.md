@@ -8,4 +8,4 @@
 
 **Fix.** They keep the log until every copy is durable. `writeMarkedRows` fails if any engine is replaced, and the extra checkpoint is gone. Tests that need a short log afterwards restart with one.
 
-`readWithLivePeers` stays. It repeats only the two refusals that `store.Log.Read` requires ([storage-repair.md](storage-repair.md)), and neither can hide a rebuild or a wrong final answer.
+`readWithLivePeers` stays. It repeats only the two refusals that `store.Log.Read` requires ([storage-repair.md](../storage-repair.md)), and neither can hide a rebuild or a wrong final answer.

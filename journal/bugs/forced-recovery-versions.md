@@ -6,7 +6,7 @@
 
 **Cause.** Positions were compared as numbers, without their history.
 
-**Fix.** The [first record of the new history](forced-recovery.md) moves the version as a restore does, so lost IDs are expired and watches end with `HISTORY_TRUNCATED`. Sequences repeat and versions do not, so a sequence with its version names its history, and no stored position needs a new field. The state has the last common batch.
+**Fix.** The [first record of the new history](../forced-recovery.md) moves the version as a restore does, so lost IDs are expired and watches end with `HISTORY_TRUNCATED`. Sequences repeat and versions do not, so a sequence with its version names its history, and no stored position needs a new field. The state has the last common batch.
 
 - Storage compares its position with that batch at each start, and checks that each batch continues its version. It exits if it has discarded commits, and restarts an import that was running.
 - A read ignores a copy whose position is not in the history of the barrier's head.
