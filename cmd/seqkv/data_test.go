@@ -60,7 +60,7 @@ func TestDataCommands(t *testing.T) {
 	for _, field := range []string{"sequencer", "store_leader", "epoch", "node_count", "node_versions", "hot_keys"} {
 		require.NotEmpty(t, status[field], field)
 	}
-	require.Regexp(t, `CONFLICTS +KEY\n1 +gold`, cli.requireExit(0, "status"))
+	require.Regexp(t, `CONFLICTS +REFUSALS +KEY\n1 +0 +gold`, cli.requireExit(0, "status"))
 	require.Contains(t, cli.requireExit(0, "status", "--ask-stores", cluster.StoreAddresses[0]), status["sequencer"])
 }
 
