@@ -127,18 +127,30 @@ func (a *auditor) scanTotals(ctx context.Context, dataset *workload.Dataset, opt
 	}
 	return ForEachChunk(ctx, chunks, func(ctx context.Context, first, end int) error {
 		for _, keys := range dataset.ListRanges(first, end, playerCount) {
-			request := seqkv.ScanRequest{Start: keys.Start, End: keys.End}
-			for hasMore := string(keys.Start) < string(keys.End); hasMore; {
-				page, err := retryTransient(ctx, func() (*seqkv.ScanResponse, error) { return a.db.Scan(ctx, request) })
-				if err != nil {
-					return err
-				}
+			if err := a.scanRange(ctx, keys, func(page *seqkv.ScanResponse) error {
 				a.addPage(dataset, page)
-				request.Start, hasMore = page.ContinueKey, page.More
+				return nil
+			}); err != nil {
+				return err
 			}
 		}
 		return nil
 	})
+}
+
+func (a *auditor) scanRange(ctx context.Context, keys seqkv.Range, visit func(*seqkv.ScanResponse) error) error {
+	request := seqkv.ScanRequest{Start: keys.Start, End: keys.End}
+	for hasMore := string(keys.Start) < string(keys.End); hasMore; {
+		page, err := retryTransient(ctx, func() (*seqkv.ScanResponse, error) { return a.db.Scan(ctx, request) })
+		if err != nil {
+			return err
+		}
+		if err := visit(page); err != nil {
+			return err
+		}
+		request.Start, hasMore = page.ContinueKey, page.More
+	}
+	return nil
 }
 
 func (a *auditor) addPage(dataset *workload.Dataset, page *seqkv.ScanResponse) {

@@ -411,6 +411,8 @@ func TestInvalidFlagsAreNamed(t *testing.T) {
 	for flag, message := range map[string]string{
 		"--workload=tpcc":         `--workload is "tpcc"`,
 		"--rate=NaN":              `"NaN" for "--rate" flag`,
+		"--zipf=2":                "--zipf is 2",
+		"--unrelated-percent=101": "--unrelated-percent is 101",
 		"--nodes=0":               "--nodes is 0",
 		"--players=5":             "--players is 5",
 		"--duration=1500ms":       "--duration is 1.5s",

@@ -19,6 +19,8 @@ import (
 const (
 	FloodCommits = "commits"
 	FloodScans   = "scans"
+	// floodMail is the job of workload.BulkJob.
+	floodMail = "mail"
 )
 
 const (
@@ -55,18 +57,19 @@ func (f *Flood) validate(part Part) error {
 	switch {
 	case f.Kind == "":
 		return nil
-	case f.Kind != FloodCommits && f.Kind != FloodScans:
+	case f.Kind != FloodCommits && f.Kind != FloodScans && f.Kind != floodMail:
 		return fmt.Errorf("--flood is %q, expected %s or %s", f.Kind, FloodCommits, FloodScans)
 	case f.ClientCount < 1 || f.ClientCount > maxFloodClientCount:
 		return fmt.Errorf("--flood-clients is %d, expected 1 to %d", f.ClientCount, maxFloodClientCount)
+	case part != Whole:
+		return errors.New("--flood and --workload bulk-job exclude --part")
+	case f.Kind == floodMail:
 	case f.RequestBytes < 1 || f.RequestBytes > seqkv.MaxTransactionBytes:
 		return fmt.Errorf("--flood-bytes is %d, expected 1 to %d", f.RequestBytes, seqkv.MaxTransactionBytes)
 	case f.getRowBytes() < minFloodRowBytes || f.getRowBytes() > floodKeyBytes+seqkv.MaxValueBytes ||
 		f.KeyCount > seqkv.MaxOperations:
 		return fmt.Errorf("--flood-keys is %d, expected at most %d, with %d to %d of --flood-bytes (%d) for each",
 			f.KeyCount, seqkv.MaxOperations, minFloodRowBytes, seqkv.MaxValueBytes, f.RequestBytes)
-	case part != Whole:
-		return errors.New("--flood excludes --part")
 	}
 	return nil
 }
@@ -77,7 +80,8 @@ func (f *Flood) getRowBytes() int { return f.RequestBytes / max(f.KeyCount, 1) }
 // floodRun is the state of the flood of one step.
 type floodRun struct {
 	Flood
-	auditor *auditor
+	auditor     *auditor
+	playerCount int
 	// content is incompressible. Each client starts clientOffsetBytes further into it.
 	content    []byte
 	start, end loadgen.Time
@@ -89,12 +93,15 @@ type floodRun struct {
 // runFlood floods the cluster from now until end, and counts the requests that end after start.
 func (r *runner) runFlood(ctx context.Context, start, end loadgen.Time) (*FloodResult, error) {
 	f := &floodRun{
-		Flood: r.options.Flood, auditor: &r.auditor,
+		Flood: r.options.Flood, auditor: &r.auditor, playerCount: r.options.Workload.PlayerCount,
 		content: make([]byte, r.options.Flood.RequestBytes+r.options.Flood.ClientCount*clientOffsetBytes),
 		start:   start, end: end, result: FloodResult{StateCounts: map[string]int{}, Errors: map[string]string{}},
 	}
 	_, _ = rand.Read(f.content)
 	request := f.commit
+	if f.Kind == floodMail {
+		request, f.RequestBytes = f.sendMail, workload.MailTransactionBytes
+	}
 	if f.Kind == FloodScans {
 		request = f.scan
 		if _, err := retryTransient(ctx, func() (loadgen.State, error) { return f.commit(ctx, r.db, 0) }); err != nil {
@@ -129,22 +136,13 @@ func getFloodPrefix(clientIndex int) []byte {
 
 // commit overwrites the keys of one client.
 func (f *floodRun) commit(ctx context.Context, db *seqkv.DB, clientIndex int) (loadgen.State, error) {
-	record := &loadgen.Record{State: loadgen.StateCommitted}
-	outcome, err := db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
+	return f.auditor.runAudited(ctx, db, func(tx *seqkv.Txn) (int, error) {
 		for index := range max(f.KeyCount, 1) {
 			row := f.content[clientIndex*clientOffsetBytes+index*f.getRowBytes():][:f.getRowBytes()]
 			tx.Put(fmt.Appendf(getFloodPrefix(clientIndex), "%04d", index), row[floodKeyBytes:])
 		}
-		record.ID = tx.ID()
-		return nil
-	}, seqkv.WithRetryTimeout(workload.RetryTimeout))
-	if err != nil {
-		record.State = classifyFailure(record, err)
-	} else {
-		record.Version = outcome.Version
-	}
-	f.auditor.observe(record)
-	return record.State, err
+		return -1, nil
+	})
 }
 
 // scan reads the keys of the first client.

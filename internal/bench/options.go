@@ -124,6 +124,9 @@ func (o *Options) Normalize() error {
 		}
 	}
 	o.Part, o.Soak = cmp.Or(o.Part, Whole), o.Soak || o.Workload.Name == workload.Soak
+	if o.Workload.Name == workload.BulkJob {
+		o.Flood.Kind = cmp.Or(o.Flood.Kind, floodMail)
+	}
 	o.OverloadFactor = cmp.Or(o.OverloadFactor, DefaultOverloadFactor)
 	o.Workload.PlayerCount = cmp.Or(o.Workload.PlayerCount, workload.GetDefaultPlayerCount(slices.Max(o.Rates)))
 	if !o.StartTime.IsZero() {

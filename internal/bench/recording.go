@@ -17,20 +17,23 @@ const recordingFormat = 1
 
 // Settings identify a run. All its parts have the same.
 type Settings struct {
-	Workload    string  `json:"workload"`
-	Transport   string  `json:"transport"`
-	NodeCount   int     `json:"nodes"`
-	RelayCount  int     `json:"relays,omitempty"`
-	StoreCount  int     `json:"stores"`
-	Backend     string  `json:"backend"`
-	PlayerCount int     `json:"players"`
-	OnlineCount int     `json:"online_players,omitempty"`
-	LoginRate   float64 `json:"login_rate,omitempty"`
-	Seed        uint64  `json:"seed"`
-	UsesTLS     bool    `json:"tls"`
-	IsSearch    bool    `json:"search"`
-	IsSoak      bool    `json:"soak,omitempty"`
-	Build       string  `json:"build"`
+	Workload           string  `json:"workload"`
+	Transport          string  `json:"transport"`
+	NodeCount          int     `json:"nodes"`
+	RelayCount         int     `json:"relays,omitempty"`
+	StoreCount         int     `json:"stores"`
+	Backend            string  `json:"backend"`
+	PlayerCount        int     `json:"players"`
+	OnlineCount        int     `json:"online_players,omitempty"`
+	LoginRate          float64 `json:"login_rate,omitempty"`
+	Exponent           float64 `json:"zipf"`
+	UnrelatedPercent   float64 `json:"unrelated_percent,omitempty"`
+	HasIdempotencyKeys bool    `json:"idempotency_keys,omitempty"`
+	Seed               uint64  `json:"seed"`
+	UsesTLS            bool    `json:"tls"`
+	IsSearch           bool    `json:"search"`
+	IsSoak             bool    `json:"soak,omitempty"`
+	Build              string  `json:"build"`
 }
 
 // Step is the raw data of one offered rate.
@@ -54,6 +57,8 @@ type Recording struct {
 	Steps     []*Step      `json:"steps"`
 	AuditData AuditData    `json:"evidence"`
 	Watches   *WatchResult `json:"watches,omitempty"`
+	// OneClientRate is the commit rate of one client of the hot-key workload.
+	OneClientRate float64 `json:"one_client_per_second,omitempty"`
 
 	// mergeErr is why the audit data of the parts could not be merged.
 	mergeErr error

@@ -44,13 +44,18 @@ type Report struct {
 	// Steps is set if there are several.
 	Steps   []StepReport `json:"steps,omitempty"`
 	Watches *WatchResult `json:"watches,omitempty"`
+	// OneClientRate is that of the Recording.
+	OneClientRate float64 `json:"one_client_per_second,omitempty"`
 	// Rows is set by Recording.GetRows.
 	Rows []RowResult `json:"rows,omitempty"`
 }
 
 // GetReport summarizes r and checks the answers.
 func (r *Recording) GetReport() *Report {
-	report := &Report{Settings: r.Settings, Check: CheckOK, IsScanned: r.AuditData.Totals != nil, Watches: r.Watches}
+	report := &Report{
+		Settings: r.Settings, Check: CheckOK, IsScanned: r.AuditData.Totals != nil, Watches: r.Watches,
+		OneClientRate: r.OneClientRate,
+	}
 	if r.Part != Whole {
 		report.Check = CheckPending
 	} else if err := r.check(); err != nil {
@@ -111,6 +116,7 @@ func (r *Report) WriteText(output io.Writer) error {
 			100*step.ConflictRate, busy, step.IsSustained)
 	}
 	fmt.Fprintln(table)
+	r.writeStressDetails(table)
 	r.writeDetails(table)
 	if w := r.Watches; w != nil {
 		fmt.Fprintf(table, "  %d watches of players\t%s\n  watch of all keys\t%s\n", w.WatchCount,

@@ -65,7 +65,9 @@ func Run(ctx context.Context, options Options) (recording *Recording, err error)
 		OnlineCount: options.Workload.OnlineCount, LoginRate: options.Workload.LoginRate, Seed: options.Workload.Seed,
 		UsesTLS: options.UseTLS || options.Connection.TLSDirectory != "", Build: buildinfo.GetVersion(),
 		RelayCount: options.RelayCount, IsSearch: options.Search,
-		IsSoak: options.Soak,
+		IsSoak:   options.Soak,
+		Exponent: options.Workload.GetExponent(), UnrelatedPercent: options.Workload.GetUnrelatedPercent(),
+		HasIdempotencyKeys: options.Workload.HasIdempotencyKeys,
 	}}
 	if err := r.createDirectory(); err != nil {
 		return nil, err
@@ -87,7 +89,7 @@ func Run(ctx context.Context, options Options) (recording *Recording, err error)
 	}
 	for _, stage := range []func(context.Context) error{
 		r.startCluster, r.startPageCacheLimit, r.startRelays, r.startNodes, r.waitForStartTime, r.prepareDataset, r.startWatches,
-		r.runSteps, r.gatherAuditData, r.finishWatches,
+		r.measureOneClient, r.runSteps, r.gatherAuditData, r.finishWatches,
 	} {
 		if err := stage(ctx); err != nil {
 			return nil, err
@@ -246,6 +248,9 @@ func (r *runner) gatherAuditData(ctx context.Context) error {
 	err := r.auditor.recordEnd(ctx)
 	if err == nil && !r.options.SkipScan {
 		err = r.auditor.scanTotals(ctx, r.dataset, &r.options)
+	}
+	if err == nil && !r.options.SkipScan {
+		err = r.auditor.checkState(ctx, r.options.Workload.Name)
 	}
 	r.recording.AuditData = r.auditor.auditData
 	return err

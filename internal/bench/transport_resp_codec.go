@@ -126,6 +126,11 @@ func (c *respCommand) encodeCommit(request *seqkvv1.CommitRequest) {
 			if operation.Add.Clamp {
 				c.add("CLAMP")
 			}
+		case *seqkvv1.Mutation_Script:
+			c.add("SCRIPT", []byte(operation.Script.Source))
+			for _, elements := range [][][]byte{operation.Script.Keys, operation.Script.Arguments} {
+				c.add(strconv.Itoa(len(elements)), elements...)
+			}
 		}
 	}
 }
@@ -274,7 +279,9 @@ func (d *respDecoder) readEnum(values map[string]int32, prefix string) int32 {
 }
 
 func (d *respDecoder) readOutcome() *seqkvv1.Outcome {
-	if d.readNumber() < 0 {
+	const scriptResultIndex = 7
+	elementCount := d.readNumber()
+	if elementCount < 0 {
 		return nil
 	}
 	outcome := &seqkvv1.Outcome{
@@ -299,6 +306,9 @@ func (d *respDecoder) readOutcome() *seqkvv1.Outcome {
 			Reason: seqkvv1.Failure_Reason(d.readEnum(seqkvv1.Failure_Reason_value, "REASON_")),
 			Index:  uint32(d.readNumber()), Key: d.readBulk(), Version: uint64(d.readNumber()), Number: d.readNumber(),
 		})
+	}
+	if elementCount > scriptResultIndex {
+		outcome.Script = &seqkvv1.ScriptOutcome{Result: d.readBulk()}
 	}
 	return outcome
 }

@@ -87,6 +87,7 @@ type worker struct {
 	dbs           []*seqkv.DB
 	executorCount atomic.Int64
 	workload      *workload.Workload
+	spec          workload.Spec
 	// isDirect selects runDirectly.
 	isDirect            bool
 	refusalRetryTimeout time.Duration
@@ -134,7 +135,8 @@ func openWorker(ctx context.Context, name string, encodedConfig []byte) (loadgen
 		err = startPlayerWatches(db, config.Workload, config.WatchCount)
 	}
 	return &worker{
-		busyWork: busy, dbs: dbs, workload: selected, isDirect: config.Workload.Name == workload.Market,
+		busyWork: busy, dbs: dbs, workload: selected, spec: config.Workload,
+		isDirect:            config.Workload.Name == workload.Market,
 		refusalRetryTimeout: config.RefusalRetryTimeout,
 	}, err
 }
@@ -153,6 +155,7 @@ func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {
 	ctx, db := context.Background(), w.dbs[int(w.executorCount.Add(1))%len(w.dbs)]
 	transaction := w.workload.NewTransaction(random)
 	var current *loadgen.Record
+	retryOption := seqkv.WithRetryTimeout(w.spec.GetRetryTimeout())
 	runAttempt := func(tx *seqkv.Txn) error {
 		current.Attempts++
 		err := transaction.Run(ctx, tx)
@@ -165,7 +168,11 @@ func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {
 		if w.isDirect {
 			return runDirectly(ctx, db, transaction, current)
 		}
-		return db.RunTransaction(ctx, runAttempt, seqkv.WithRetryTimeout(workload.RetryTimeout))
+		if w.spec.HasIdempotencyKeys {
+			key := fmt.Appendf(nil, "bench/operation/%016x%016x", rand.Uint64(), rand.Uint64())
+			return db.RunTransaction(ctx, runAttempt, retryOption, seqkv.WithIdempotencyKey(key))
+		}
+		return db.RunTransaction(ctx, runAttempt, retryOption)
 	}
 	return func(record *loadgen.Record) (loadgen.State, error) {
 		current = record
@@ -177,6 +184,9 @@ func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {
 		if transaction.HasNewPlayer {
 			record.Tag |= loadgen.TagNewPlayer
 		}
+		if transaction.IsUnrelated {
+			record.Tag |= loadgen.TagUnrelated
+		}
 		outcome, err := run()
 		for err != nil && classifyFailure(record, err) == loadgen.StateRefused &&
 			loadgen.Now().Sub(record.Start) < w.refusalRetryTimeout {
@@ -187,8 +197,12 @@ func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {
 			outcome, err = run()
 		}
 		switch {
+		case transaction.MustFail && errors.Is(err, seqkv.ErrConditionFailed):
+			return loadgen.StateReadOnly, nil
 		case err != nil:
 			return classifyFailure(record, err), err
+		case transaction.MustFail:
+			return loadgen.StateWrongAnswer, fmt.Errorf("transaction %s committed with a false condition", outcome.ID)
 		case outcome.ID.IsZero():
 			return loadgen.StateReadOnly, nil
 		case outcome.Status != seqkv.StatusCommitted || outcome.ID != record.ID:

@@ -52,7 +52,7 @@ check fails.`,
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&options.Workload.Name, "workload", workload.Trade, strings.Join(workload.Names, ", "))
+	flags.StringVar(&options.Workload.Name, "workload", workload.Trade, strings.Join(workload.ListNames(), ", "))
 	flags.IntVar(&options.NodeCount, "nodes", 16, "number of node processes, or of client processes with --transport")
 	flags.IntVar(&options.RelayCount, "relays", 0,
 		"group the nodes into this many hosts with a relay each; 0 uses the relays of the stores")
@@ -79,6 +79,11 @@ check fails.`,
 	flags.IntVar(&options.Workload.OnlineCount, "online-players", 0,
 		"trade among only this many players at a time (default: all)")
 	flags.Float64Var(&options.Workload.LoginRate, "login-rate", 0, "online players that are replaced per second")
+	exponent := flags.Float64("zipf", 0, "exponent of the popularity of players; 0 is uniform (default: by --workload)")
+	unrelatedPercent := flags.Float64("unrelated-percent", 0,
+		"share of --rate that is trades among other players, reported apart (default: by --workload)")
+	flags.BoolVar(&options.Workload.HasIdempotencyKeys, "idempotency-keys", false,
+		"give each transaction a random idempotency key")
 	flags.Uint64Var(&options.Workload.Seed, "seed", 0, "seed of arrivals and keys (default: a new one)")
 	isJSON := flags.Bool("json", false, "print the report as JSON")
 	outputPath := flags.String("output", "", "also write the raw data to this file, for 'seqkv bench merge'")
@@ -88,7 +93,7 @@ check fails.`,
 	flags.IntVar(&options.WatchCount, "watches", 0,
 		"watch this many players from the nodes and all keys once, check the watches and report their delay")
 	flags.StringVar(&options.Flood.Kind, "flood", "", "add clients that repeat large requests: commits or scans")
-	flags.IntVar(&options.Flood.ClientCount, "flood-clients", 100, "number of clients of --flood")
+	flags.IntVar(&options.Flood.ClientCount, "flood-clients", 100, "number of clients of --flood, or of the job of bulk-job")
 	flags.IntVar(&options.Flood.RequestBytes, "flood-bytes", txn.MaxTransactionBytes, "size of each request of --flood")
 	flags.IntVar(&options.Flood.KeyCount, "flood-keys", 16, "keys in each request of --flood")
 	flags.IntVar(&options.LinkMegabits, "link-mbit", 0, "limit the link of each store and node to this many Mbit/s")
@@ -143,6 +148,12 @@ check fails.`,
 			options.APINodeCount = count
 		} else {
 			options.Connection.Endpoints = *apiNodes
+		}
+		if flags.Changed("zipf") {
+			options.Workload.Exponent = exponent
+		}
+		if flags.Changed("unrelated-percent") {
+			options.Workload.UnrelatedPercent = unrelatedPercent
 		}
 		if *startSeconds != 0 {
 			options.StartTime = time.Unix(*startSeconds, 0)

@@ -84,7 +84,9 @@ const (
 	TagNewPlayer = 1 << 30
 	// TagResubmitted marks a transaction that was refused and submitted again. Its lateness ends at the last submission.
 	TagResubmitted = 1 << 29
-	TagFlags       = TagLarge | TagNewPlayer | TagResubmitted
+	// TagUnrelated puts a transaction among the unrelated ones of a Measurement.
+	TagUnrelated = 1 << 28
+	TagFlags     = TagLarge | TagNewPlayer | TagResubmitted | TagUnrelated
 )
 
 func (r *Record) loadState() State       { return State(atomic.LoadUint32((*uint32)(&r.State))) }

@@ -23,6 +23,9 @@ type Measurement struct {
 	// Small and Large divide Latencies by TagLarge.
 	Small SizeClass `json:"small"`
 	Large SizeClass `json:"large"`
+	// Related and Unrelated divide Latencies by TagUnrelated.
+	Related   SizeClass `json:"related"`
+	Unrelated SizeClass `json:"unrelated"`
 	// InBurst has the transactions that arrived in a burst of the first schedule.
 	InBurst SizeClass `json:"in_burst"`
 	// StateCounts is indexed by State.
@@ -90,6 +93,8 @@ func newMeasurement(rate float64, start, end Time) *Measurement {
 		Latencies: newLatencies(fineDigits),
 		Small:     SizeClass{Latencies: newLatencies(fineDigits)},
 		Large:     SizeClass{Latencies: newLatencies(fineDigits)},
+		Related:   SizeClass{Latencies: newLatencies(fineDigits)},
+		Unrelated: SizeClass{Latencies: newLatencies(fineDigits)},
 		InBurst:   SizeClass{Latencies: newLatencies(fineDigits)},
 		Lateness:  newHistogram(coarseDigits),
 		Counters:  map[string]float64{},
@@ -131,6 +136,10 @@ func (m *Measurement) add(record *Record, isExcluded bool) {
 		class = &m.Large
 	}
 	class.add(record)
+	if class = &m.Related; record.Tag&TagUnrelated != 0 {
+		class = &m.Unrelated
+	}
+	class.add(record)
 	if factor, _ := m.burst.getFactor(record.Start); factor != 1 {
 		m.InBurst.add(record)
 	}
@@ -170,7 +179,7 @@ func (m *Measurement) Validate() error {
 		return errors.New("measurement is incomplete")
 	}
 	// A recording of an earlier release has no size classes, and no Interval.Online.
-	for _, class := range []*SizeClass{&m.Small, &m.Large, &m.InBurst} {
+	for _, class := range []*SizeClass{&m.Small, &m.Large, &m.Related, &m.Unrelated, &m.InBurst} {
 		if class.Latencies.Successes.values == nil {
 			class.Latencies = newLatencies(fineDigits)
 		}
@@ -196,6 +205,8 @@ func (m *Measurement) Merge(other *Measurement) error {
 	m.Latencies.merge(&other.Latencies)
 	m.Small.merge(&other.Small)
 	m.Large.merge(&other.Large)
+	m.Related.merge(&other.Related)
+	m.Unrelated.merge(&other.Unrelated)
 	m.InBurst.merge(&other.InBurst)
 	m.Lateness.values.Merge(other.Lateness.values)
 	for state, count := range other.StateCounts {

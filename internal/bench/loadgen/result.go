@@ -42,6 +42,9 @@ type Result struct {
 	// Small and Large are set if the workload has large transactions.
 	Small *LatencySummary `json:"small,omitempty"`
 	Large *LatencySummary `json:"large,omitempty"`
+	// Related and Unrelated are set if the workload has unrelated transactions.
+	Related   *LatencySummary `json:"related,omitempty"`
+	Unrelated *LatencySummary `json:"unrelated,omitempty"`
 	// Burst is set if transactions arrived in a burst of the workload.
 	Burst *LatencySummary `json:"burst,omitempty"`
 }
@@ -118,6 +121,9 @@ func (m *Measurement) GetResult() Result {
 	}
 	if large := m.Large.summarize(); large.TransactionCount > 0 {
 		result.Small, result.Large = new(m.Small.summarize()), &large
+	}
+	if unrelated := m.Unrelated.summarize(); unrelated.TransactionCount > 0 {
+		result.Related, result.Unrelated = new(m.Related.summarize()), &unrelated
 	}
 	if burst := m.InBurst.summarize(); burst.TransactionCount > 0 {
 		result.Burst = &burst

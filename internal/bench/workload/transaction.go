@@ -49,6 +49,10 @@ type Transaction struct {
 	IsLarge bool
 	// HasNewPlayer marks a transaction with a player who has logged in since the latest login storm began.
 	HasNewPlayer bool
+	// IsUnrelated marks a trade among the unrelated players.
+	IsUnrelated bool
+	// MustFail marks a transaction with a false condition.
+	MustFail bool
 
 	start                  loadgen.Time
 	isPeriodic, isPurchase bool
@@ -77,9 +81,15 @@ func (w *Workload) NewTransaction(random *rand.Rand) *Transaction {
 func (t *Transaction) Draw(now loadgen.Time) {
 	name := t.workload.spec.Name
 	t.Keys, t.keyBuffer, t.WriteCount, t.Counter = t.Keys[:0], t.keyBuffer[:0], 0, -1
-	t.HasNewPlayer = false
+	t.HasNewPlayer, t.MustFail = false, false
+	t.IsUnrelated = t.workload.unrelatedShare > 0 && t.random.Float64() < t.workload.unrelatedShare
+	if t.IsUnrelated {
+		name = Trade
+	}
 	t.start, t.IsLarge, t.isPeriodic = now, false, (name == Blobs || name == Ranking) && t.workload.claimPeriodic(now)
 	switch {
+	case t.isStress():
+		t.drawStress()
 	case name == Blobs && (t.isPeriodic || t.random.IntN(blobPeriod) == 0):
 		t.IsLarge = true
 	case name == Ranking && t.isPeriodic:
@@ -133,10 +143,21 @@ func (t *Transaction) drawTrade(name string) {
 }
 
 func (t *Transaction) drawPlayers(count int) {
+	w := t.workload
 	for t.players = t.players[:0]; len(t.players) < count; {
-		t.addPlayer(t.workload.playerRanks.drawRank(t.random))
+		if !t.IsUnrelated {
+			t.addPlayer(w.playerRanks.drawRank(t.random))
+			continue
+		}
+		player := w.relatedCount + t.random.IntN(w.spec.PlayerCount-w.relatedCount)
+		if !slices.Contains(t.players, player) {
+			t.players = append(t.players, player)
+		}
 	}
 }
+
+// isStress reports whether t has the stressDefinition.run of its workload.
+func (t *Transaction) isStress() bool { return t.workload.stress.run != nil && !t.IsUnrelated }
 
 // addPlayer adds the player who has rank, unless t has that player.
 func (t *Transaction) addPlayer(rank int) {
@@ -152,8 +173,11 @@ func (t *Transaction) addKey(player, item int) {
 	t.Keys = append(t.Keys, t.keyBuffer[start:])
 }
 
-// Run is one attempt.
+// Run is one attempt. For a workload of StressNames, tx must be a *seqkv.Txn.
 func (t *Transaction) Run(ctx context.Context, tx Txn) error {
+	if t.isStress() {
+		return t.workload.stress.run(t, ctx, tx.(*seqkv.Txn))
+	}
 	err := t.changeRows(ctx, tx)
 	if err == nil && t.Counter >= 0 {
 		t.valueBuffer = AppendCounterKey(t.valueBuffer[:0], t.Counter)
@@ -164,6 +188,7 @@ func (t *Transaction) Run(ctx context.Context, tx Txn) error {
 
 func (t *Transaction) changeRows(ctx context.Context, tx Txn) error {
 	switch name := t.workload.spec.Name; {
+	case t.IsUnrelated:
 	case name == Guild:
 		return t.exchangeItems(ctx, tx)
 	case name == Inventory:

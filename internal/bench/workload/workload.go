@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -29,7 +30,7 @@ const (
 	Soak = "soak"
 )
 
-// Names lists the workloads.
+// Names lists the workloads apart from StressNames.
 var Names = []string{
 	Trade, TradeAll, HotKey, Inventory, Mixed, Market, Documents, Blobs, Ranking, Guild, Bursts, Soak,
 }
@@ -42,6 +43,10 @@ const (
 
 	playerExponent  = 0.5
 	counterExponent = 1.2
+	// maxExponent lets a match draw its distinct players quickly.
+	maxExponent = 1.5
+	// The unrelated players are the last fifth, up to maxUnrelatedPlayers.
+	maxUnrelatedPlayers = 50_000
 
 	// The data set is four times larger above largeDatasetRate.
 	defaultPlayerCount = 1_000_000
@@ -64,6 +69,13 @@ type Spec struct {
 	// LoginRate are replaced per second.
 	OnlineCount int     `json:"online_count"`
 	LoginRate   float64 `json:"login_rate"`
+	// Exponent is that of the Zipf distribution of the players. Nil selects the default of the workload.
+	Exponent *float64 `json:"exponent,omitempty"`
+	// UnrelatedPercent is the share of the arrivals that are trades among players whom the others do not use. Nil selects
+	// the default of the workload.
+	UnrelatedPercent *float64 `json:"unrelated_percent,omitempty"`
+	// HasIdempotencyKeys gives each transaction a random idempotency key.
+	HasIdempotencyKeys bool `json:"idempotency_keys,omitempty"`
 	// Seed permutes the ranks of the players.
 	Seed uint64 `json:"seed"`
 	// NodeIndex is that of this node among NodeCount, which take turns with the transaction of each second.
@@ -71,15 +83,47 @@ type Spec struct {
 	NodeCount int `json:"node_count"`
 }
 
+// GetExponent returns Exponent or its default.
+func (s *Spec) GetExponent() float64 {
+	return *cmp.Or(s.Exponent, new(getStressDefinition(s.Name).exponent))
+}
+
+// GetUnrelatedPercent returns UnrelatedPercent or its default.
+func (s *Spec) GetUnrelatedPercent() float64 {
+	return *cmp.Or(s.UnrelatedPercent, new(getStressDefinition(s.Name).unrelatedPercent))
+}
+
+// GetRetryTimeout returns how long the conflicts of the workload are retried.
+func (s *Spec) GetRetryTimeout() time.Duration {
+	return cmp.Or(getStressDefinition(s.Name).retryTimeout, RetryTimeout)
+}
+
+// countRelatedPlayers returns the number of players that precede the unrelated ones.
+func (s *Spec) countRelatedPlayers() int {
+	if s.GetUnrelatedPercent() == 0 {
+		return s.PlayerCount
+	}
+	return s.PlayerCount - min(s.PlayerCount/5, maxUnrelatedPlayers)
+}
+
 // Validate checks s. Errors name the flags that set its fields.
 func (s *Spec) Validate() error {
 	switch {
-	case !slices.Contains(Names, s.Name):
-		return fmt.Errorf("--workload is %q, expected one of %s", s.Name, strings.Join(Names, ", "))
+	case !slices.Contains(ListNames(), s.Name):
+		return fmt.Errorf("--workload is %q, expected one of %s", s.Name, strings.Join(ListNames(), ", "))
 	case s.PlayerCount < MinPlayerCount || s.PlayerCount > MaxPlayerCount:
 		return fmt.Errorf("--players is %d, expected %d to %d", s.PlayerCount, MinPlayerCount, MaxPlayerCount)
-	case s.OnlineCount != 0 && (s.OnlineCount < MinPlayerCount || s.OnlineCount > s.PlayerCount):
-		return fmt.Errorf("--online-players is %d, expected %d to %d", s.OnlineCount, MinPlayerCount, s.PlayerCount)
+	case !(s.GetExponent() >= 0 && s.GetExponent() <= maxExponent):
+		return fmt.Errorf("--zipf is %g, expected 0 to %g", s.GetExponent(), maxExponent)
+	case !(s.GetUnrelatedPercent() >= 0 && s.GetUnrelatedPercent() <= 100):
+		return fmt.Errorf("--unrelated-percent is %g, expected 0 to 100", s.GetUnrelatedPercent())
+	case s.GetUnrelatedPercent() > 0 && GetDataset(s.Name) != GetDataset(Trade):
+		return fmt.Errorf("--unrelated-percent needs the data set of %s, which --workload %s does not use", Trade, s.Name)
+	case s.HasIdempotencyKeys && s.Name == Market:
+		return fmt.Errorf("--idempotency-keys excludes --workload %s", Market)
+	case s.OnlineCount != 0 && (s.OnlineCount < MinPlayerCount || s.OnlineCount > s.countRelatedPlayers()):
+		return fmt.Errorf("--online-players is %d, expected %d to %d", s.OnlineCount, MinPlayerCount,
+			s.countRelatedPlayers())
 	case !(s.LoginRate >= 0 && s.LoginRate <= float64(s.OnlineCount)):
 		return fmt.Errorf("--login-rate is %g, expected 0 to --online-players (%d)", s.LoginRate, s.OnlineCount)
 	}
@@ -106,10 +150,14 @@ func (s *Spec) GetBurst(start loadgen.Time) loadgen.Burst {
 
 // Workload is a validated Spec with its distributions. It is safe for concurrent use.
 type Workload struct {
-	spec        Spec
-	onlineCount int
-	playerRanks zipf
-	counters    zipf
+	spec   Spec
+	stress stressDefinition
+	// unrelatedShare is from 0 to 1. The unrelated players begin at relatedCount.
+	unrelatedShare float64
+	relatedCount   int
+	onlineCount    int
+	playerRanks    zipf
+	counters       zipf
 	// slots maps a rank to a slot of the online set, and players a login number to a player.
 	slots, players permutation
 	// lastPeriodicSecond is the Unix second of this node's last periodic transaction.
@@ -122,17 +170,18 @@ func New(spec Spec) (*Workload, error) {
 	if err := spec.Validate(); err != nil {
 		return nil, err
 	}
-	onlineCount := spec.OnlineCount
-	if onlineCount == 0 {
-		onlineCount = spec.PlayerCount
-	}
+	relatedCount := spec.countRelatedPlayers()
+	onlineCount := cmp.Or(spec.OnlineCount, relatedCount)
 	workload := &Workload{
-		spec:        spec,
-		onlineCount: onlineCount,
-		playerRanks: newZipf(onlineCount, playerExponent),
-		counters:    newZipf(CounterCount, counterExponent),
-		slots:       newPermutation(onlineCount, spec.Seed),
-		players:     newPermutation(spec.PlayerCount, spec.Seed+1),
+		spec:           spec,
+		stress:         getStressDefinition(spec.Name),
+		unrelatedShare: spec.GetUnrelatedPercent() / 100,
+		relatedCount:   relatedCount,
+		onlineCount:    onlineCount,
+		playerRanks:    newZipf(onlineCount, spec.GetExponent()),
+		counters:       newZipf(CounterCount, counterExponent),
+		slots:          newPermutation(onlineCount, spec.Seed),
+		players:        newPermutation(relatedCount, spec.Seed+1),
 	}
 	workload.SetLoginStorms(nil)
 	return workload, nil

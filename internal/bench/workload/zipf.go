@@ -7,7 +7,7 @@ import (
 
 // zipf samples ranks with probability proportional to 1/(rank+1)^exponent, exactly and without a
 // table, by rejection-inversion (Hörmann and Derflinger, 1996). Unlike rand.Zipf, it allows an
-// exponent below 1. The exponent must be positive and not 1.
+// exponent below 1. The exponent must not be negative.
 type zipf struct {
 	count, exponent float64
 	// A uniform variate from low to high is inverted through the integral of x^-exponent.
@@ -16,7 +16,13 @@ type zipf struct {
 	squeeze float64
 }
 
+// minExponentDistance separates an exponent from 1, at which the integral has another form.
+const minExponentDistance = 1e-6
+
 func newZipf(count int, exponent float64) zipf {
+	if math.Abs(exponent-1) < minExponentDistance {
+		exponent = 1 + minExponentDistance
+	}
 	z := zipf{count: float64(count), exponent: exponent}
 	z.low, z.high = z.integrate(1.5)-1, z.integrate(z.count+0.5)
 	z.squeeze = 2 - z.invert(z.integrate(2.5)-math.Pow(2, -exponent))
