@@ -65,6 +65,9 @@ func newGoResult(outcome *seqkv.Outcome, err error) result {
 	if outcome != nil && outcome.ID.IsZero() {
 		finished.Outcome.ID = ""
 	}
+	if outcome != nil && outcome.Script != nil {
+		finished.ScriptResult = new(string(outcome.Script.Result))
+	}
 	if err == nil {
 		return finished
 	}
@@ -79,11 +82,13 @@ func newGoResult(outcome *seqkv.Outcome, err error) result {
 	return finished
 }
 
-func (s step) encodeKeys() (keys [][]byte) {
-	for _, key := range s.Keys {
-		keys = append(keys, []byte(key))
+func (s step) encodeKeys() [][]byte { return encodeTexts(s.Keys) }
+
+func encodeTexts(texts []string) (encoded [][]byte) {
+	for _, text := range texts {
+		encoded = append(encoded, []byte(text))
 	}
-	return keys
+	return encoded
 }
 
 func runGoStep(ctx context.Context, tx *seqkv.Txn, s step, current *attempt) error {
@@ -107,6 +112,8 @@ func runGoStep(ctx context.Context, tx *seqkv.Txn, s step, current *attempt) err
 			option = seqkv.WithTTL(time.Duration(*s.TTL) * time.Millisecond)
 		}
 		tx.Put(key, []byte(s.Value), option)
+	case stepScript:
+		tx.SetScript(seqkv.Script{Source: s.Value, Keys: s.encodeKeys(), Arguments: encodeTexts(s.Arguments)})
 	case stepFail:
 		return errPlanFails
 	case string(history.RequireVersion):

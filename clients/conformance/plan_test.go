@@ -43,6 +43,8 @@ type plan struct {
 const (
 	stepGet  = "get"
 	stepScan = "scan"
+	// stepScript has the source in Value.
+	stepScript = "script"
 	// stepFail makes the transaction function fail.
 	stepFail = "fail"
 )
@@ -50,7 +52,7 @@ const (
 // step is one call. Key and End are also the bounds of a range.
 type step struct {
 	Kind, Key, Value, End string
-	Keys                  []string
+	Keys, Arguments       []string
 	Limit                 int
 	Reverse               bool
 	Delta                 int64
@@ -77,6 +79,8 @@ type result struct {
 	Events   []history.Event
 	// Outcome has the upper-case names of RESP until normalizeNames is called.
 	Outcome *history.Outcome
+	// ScriptResult is that of Outcome.
+	ScriptResult *string
 	// Reason is empty for a success. UnknownID is set for reasonUnknown.
 	Reason, Message, UnknownID string
 }

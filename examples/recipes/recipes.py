@@ -5,8 +5,9 @@ import json
 import random
 import re
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime, timedelta, timezone
+from pathlib import Path
 from typing import Any
 
 import seqkv
@@ -16,6 +17,9 @@ MAIL_TTL = 30 * 24 * 3600
 # tree of counters: "rank-count/4/ffab" counts the players whose sort key starts with the 4 digits "ffab".
 LEVEL_LENGTHS = (2, 4, 6, 8)
 MAX_SCORE = 2**32 - 1
+BID_SCRIPT, BANK_SCRIPT, SALE_SCRIPT = (
+    Path(__file__).with_name(f"{name}.lua").read_text() for name in ("bid", "bank", "sale")
+)
 
 
 def trade_item(client: seqkv.Client, trade_id: str, seller: str, buyer: str, item: str, price: int) -> None:
@@ -33,6 +37,48 @@ def trade_item(client: seqkv.Client, trade_id: str, seller: str, buyer: str, ite
         tx.add(f"player/{seller}/gold", price)
 
     client.run_transaction(trade, idempotency_key=f"trade/{trade_id}")
+
+
+def place_bid(client: seqkv.Client, bid_id: str, auction: str, player: str, amount: int) -> None:
+    """Takes `amount` from the player, and queues a refund for the previous bidder."""
+    keys = [f"auction/{auction}", f"player/{player}/gold", "outbox/refund/"]
+    client.run_script(BID_SCRIPT, keys, [player, amount], idempotency_key=f"bid/{bid_id}")
+
+
+def transfer_guild_gold(client: seqkv.Client, transfer_id: str, guild: str, player: str, amount: int) -> None:
+    """Deposits `amount` in the bank of a guild, or withdraws it if it is negative."""
+    keys = [f"guild/{guild}/gold", f"player/{player}/gold", f"guild/{guild}/ledger/"]
+    client.run_script(BANK_SCRIPT, keys, [player, amount], idempotency_key=f"transfer/{transfer_id}")
+
+
+def buy_numbered_item(client: seqkv.Client, sale: str, player: str) -> int:
+    """Returns the serial number of the player's item. A repeated call returns the same one."""
+    keys = [f"sale/{sale}", f"player/{player}/gold", f"player/{player}/item/{sale}"]
+    return int(client.run_script(SALE_SCRIPT, keys).script_result or b"")
+
+
+def drain_outbox(client: seqkv.Client, prefix: str, handle: Callable[[seqkv.Transaction, bytes], None]) -> None:
+    """Handles and removes each message of `prefix` exactly once, in commit order, until none is left."""
+    while messages := scan_page(client, prefix, limit=100)[0].items:
+
+        def handle_page(tx: seqkv.Transaction, messages: list[seqkv.Item] = messages) -> None:
+            for message in messages:
+                tx.require_exists(message.key)
+                tx.delete(message.key)
+                handle(tx, message.value or b"")
+
+        try:
+            client.run_transaction(handle_page)
+        except seqkv.OutcomeError as error:
+            # Another worker may have handled the page.
+            if all(failure.key != messages[0].key for failure in error.outcome.failures):
+                raise
+
+
+def pay_refund(tx: seqkv.Transaction, message: bytes) -> None:
+    """Handles a message of "outbox/refund/"."""
+    refund = json.loads(message)
+    tx.add(f"player/{refund['player']}/gold", refund["amount"])
 
 
 def acquire_session(client: seqkv.Client, player: str, session_id: str, ttl: float) -> None:

@@ -36,6 +36,24 @@ class RecipesTest(unittest.TestCase):
         self.assertEqual(expected, self.list_values("player/"))
         self.assertEqual(100, recipes.sum_gold(self.client))
 
+    def test_auction_bank_and_sale(self) -> None:
+        def prepare(tx: seqkv.Transaction) -> None:
+            tx.put("auction/axe", '{"price":0,"end_time":4000000000000000}')
+            tx.put("sale/hat", '{"price":5,"stock":1,"sold":0}')
+            tx.add("player/alice/gold", 100)
+            tx.add("player/bob/gold", 100)
+
+        self.client.run_transaction(prepare)
+        recipes.place_bid(self.client, "1", "axe", "alice", 10)
+        recipes.place_bid(self.client, "2", "axe", "bob", 20)
+        with self.assertRaisesRegex(seqkv.OutcomeError, "SCRIPT_REJECTED: b'too low'"):
+            recipes.place_bid(self.client, "3", "axe", "alice", 20)
+        recipes.drain_outbox(self.client, "outbox/refund/", recipes.pay_refund)
+        recipes.transfer_guild_gold(self.client, "4", "red", "bob", 30)
+        self.assertEqual([1, 1], [recipes.buy_numbered_item(self.client, "hat", "alice") for _ in range(2)])
+        expected = {b"player/alice/gold": b"95", b"player/alice/item/hat": b"1", b"player/bob/gold": b"50"}
+        self.assertEqual(expected, self.list_values("player/"))
+
     def test_trade_keeps_the_deadline(self) -> None:
         self.client.run_transaction(lambda tx: tx.put("player/alice/item/pass", "", ttl=3600))
         expected = recipes.scan_page(self.client, "player/alice/item/")[0].items[0].expire_time_microseconds

@@ -96,6 +96,9 @@ func newOutcomeJSON(outcome *seqkv.Outcome) jsonObject {
 		object["conflict"] = fields.setBytes("key", conflict.Key).setBytes("start", conflict.Range.Start).setBytes(
 			"end", conflict.Range.End)
 	}
+	if outcome.Script != nil {
+		object["script"] = jsonObject{}.setBytes("result", outcome.Script.Result)
+	}
 	if len(outcome.Failures) > 0 {
 		object["failures"] = mapToJSON(outcome.Failures, func(failure seqkv.Failure) jsonObject {
 			return jsonObject{
@@ -127,6 +130,9 @@ func formatOutcome(outcome *seqkv.Outcome, mutations []seqkv.Mutation) string {
 	}
 	for _, failure := range outcome.Failures {
 		fmt.Fprintf(&text, "\n  %v", failure)
+	}
+	if outcome.Script != nil && len(outcome.Script.Result) > 0 {
+		fmt.Fprintf(&text, "\n  %s", formatBytes(outcome.Script.Result))
 	}
 	return text.String()
 }

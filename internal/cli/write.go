@@ -28,9 +28,7 @@ func (app *application) newMutationCommand(
 ) *cobra.Command {
 	command.GroupID = groupData
 	client := app.addClientFlags(command)
-	idempotencyKey := command.Flags().String("idempotency-key", "",
-		"key that names this operation; repeating it then has no effect")
-	idempotencyTTL := command.Flags().Duration("idempotency-ttl", 0, "time after which the idempotency key expires")
+	setIdempotency := addIdempotencyFlags(command)
 	version := command.Flags().Uint64("if-version", 0, "commit only if KEY has this version; 0 means absent")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		mutation, err := parseMutation(arguments)
@@ -39,14 +37,8 @@ func (app *application) newMutationCommand(
 		}
 		mutation.Key = []byte(arguments[0])
 		transaction := &seqkv.Transaction{Mutations: []seqkv.Mutation{mutation}}
-		if command.Flags().Changed("idempotency-key") {
-			transaction.IdempotencyKey = []byte(*idempotencyKey)
-		}
-		transaction.IdempotencyTTL = *idempotencyTTL
-		if command.Flags().Changed("idempotency-ttl") {
-			if err := txn.ValidateTTL("--idempotency-ttl", *idempotencyTTL); err != nil {
-				return err
-			}
+		if err := setIdempotency(transaction); err != nil {
+			return err
 		}
 		if command.Flags().Changed("if-version") {
 			transaction.Conditions = []seqkv.Condition{
@@ -56,6 +48,21 @@ func (app *application) newMutationCommand(
 		return client.commitTransaction(command, transaction)
 	}
 	return command
+}
+
+// addIdempotencyFlags returns a function that copies the flags to a transaction.
+func addIdempotencyFlags(command *cobra.Command) func(*seqkv.Transaction) error {
+	key := command.Flags().String("idempotency-key", "", "key that names this operation; repeating it then has no effect")
+	ttl := command.Flags().Duration("idempotency-ttl", 0, "time after which the idempotency key expires")
+	return func(transaction *seqkv.Transaction) error {
+		if command.Flags().Changed("idempotency-key") {
+			transaction.IdempotencyKey = []byte(*key)
+		}
+		if transaction.IdempotencyTTL = *ttl; command.Flags().Changed("idempotency-ttl") {
+			return txn.ValidateTTL("--idempotency-ttl", *ttl)
+		}
+		return nil
+	}
 }
 
 func (f *clientFlags) commitTransaction(command *cobra.Command, transaction *seqkv.Transaction) error {

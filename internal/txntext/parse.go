@@ -38,6 +38,27 @@ var statements = []statement{
 		return addMutation(t, txn.Mutation{Kind: txn.MutationDeleteRange, Key: arguments[0], End: arguments[1]})
 	}},
 	{"add KEY DELTA [min=N] [max=N] [clamp]", parseAdd},
+	{"script SOURCE", func(t *txn.Transaction, arguments [][]byte) error {
+		if t.Script != nil {
+			return errRepeated
+		}
+		t.Script = &txn.Script{Source: string(arguments[0])}
+		return nil
+	}},
+	{"script-key KEY", func(t *txn.Transaction, arguments [][]byte) error {
+		if t.Script == nil {
+			return errNoScript
+		}
+		t.Script.Keys = append(t.Script.Keys, arguments[0])
+		return nil
+	}},
+	{"script-argument VALUE", func(t *txn.Transaction, arguments [][]byte) error {
+		if t.Script == nil {
+			return errNoScript
+		}
+		t.Script.Arguments = append(t.Script.Arguments, arguments[0])
+		return nil
+	}},
 	{"require-exists KEY", func(t *txn.Transaction, arguments [][]byte) error {
 		return addCondition(t, txn.Condition{Kind: txn.ConditionExists, Key: arguments[0]})
 	}},
@@ -85,7 +106,10 @@ var statements = []statement{
 	}},
 }
 
-var errRepeated = errors.New("statement may appear only once")
+var (
+	errRepeated = errors.New("statement may appear only once")
+	errNoScript = errors.New("statement must follow 'script SOURCE'")
+)
 
 // GetSyntax returns one indented line for each statement.
 func GetSyntax() string {
@@ -111,7 +135,7 @@ func Parse(content []byte) (*txn.Transaction, error) {
 			return nil, txn.ErrInvalidArgument.Withf("line %d: %w", lineNumber, err)
 		}
 	}
-	if len(transaction.Mutations)+len(transaction.Conditions)+len(transaction.IdempotencyKey) == 0 {
+	if len(transaction.Mutations)+len(transaction.Conditions)+len(transaction.IdempotencyKey) == 0 && transaction.Script == nil {
 		return nil, txn.ErrInvalidArgument.Withf("input has no mutation or condition")
 	}
 	return transaction, nil

@@ -34,7 +34,7 @@ async Task RunSnapshotAsync(int tag, Step get, Step scan)
     try
     {
         await using Snapshot snapshot = await client.OpenSnapshotAsync();
-        Item[] items = await snapshot.GetManyAsync(Array.ConvertAll(get.Keys, key => (Bytes)key));
+        Item[] items = await snapshot.GetManyAsync(ConvertTexts(get.Keys));
         var rows = new List<Item>();
         await foreach (Item row in snapshot.ScanAllAsync(DecodeScan(scan))) rows.Add(row);
         var reads = new[] { items, [.. rows] }.Select(read => new { snapshot.Version, Items = EncodeItems(read) });
@@ -91,7 +91,7 @@ async Task RunPlanAsync(Plan plan)
     using var source = new CancellationTokenSource(plan.CancelAfter == 0 ? Timeout.Infinite : plan.CancelAfter);
     try
     {
-        result["Outcome"] = EncodeOutcome(await client.RunTransactionAsync(async transaction =>
+        RecordOutcome(await client.RunTransactionAsync(async transaction =>
         {
             var reads = new List<object>();
             attempts.Add(new() { ["Reads"] = reads });
@@ -104,9 +104,15 @@ async Task RunPlanAsync(Plan plan)
         result["Reason"] = (error as SeqkvException)?.Reason ?? "FUNCTION_FAILED";
         result["Message"] = error.Message;
         result["UnknownID"] = (error as OutcomeUnknownException)?.TransactionId;
-        if (error is OutcomeException loss) result["Outcome"] = EncodeOutcome(loss.Outcome);
+        if (error is OutcomeException loss) RecordOutcome(loss.Outcome);
     }
     Console.WriteLine(JsonSerializer.Serialize(result));
+
+    void RecordOutcome(Outcome outcome)
+    {
+        result["Outcome"] = EncodeOutcome(outcome);
+        if (outcome.ScriptResult != null) result["ScriptResult"] = Encoding.UTF8.GetString(outcome.ScriptResult);
+    }
 }
 
 static async Task RunStepAsync(Transaction transaction, Step step, List<object> reads)
@@ -114,7 +120,7 @@ static async Task RunStepAsync(Transaction transaction, Step step, List<object> 
     switch (step.Kind)
     {
         case "get":
-            Item[] items = await transaction.GetManyAsync(Array.ConvertAll(step.Keys, key => (Bytes)key));
+            Item[] items = await transaction.GetManyAsync(ConvertTexts(step.Keys));
             reads.Add(new { Version = transaction.ReadVersion, Items = EncodeItems(items) });
             break;
         case "scan":
@@ -132,6 +138,7 @@ static async Task RunStepAsync(Transaction transaction, Step step, List<object> 
         case "delete": transaction.Delete(step.Key); break;
         case "delete_range": transaction.DeleteRange(step.Key, step.End); break;
         case "add": transaction.Add(step.Key, step.Delta, step.Min, step.Max, step.Clamp); break;
+        case "script": transaction.SetScript(step.Value, ConvertTexts(step.Keys), ConvertTexts(step.Arguments)); break;
         case "version": transaction.RequireVersion(step.Key, step.Version); break;
         case "exists": transaction.RequireExists(step.Key); break;
         case "absent": transaction.RequireAbsent(step.Key); break;
@@ -139,6 +146,8 @@ static async Task RunStepAsync(Transaction transaction, Step step, List<object> 
         default: throw new InvalidOperationException("the plan fails");
     }
 }
+
+static Bytes[] ConvertTexts(string[] texts) => Array.ConvertAll(texts, text => (Bytes)text);
 
 static ScanOptions DecodeScan(Step step) =>
     new() { Start = step.Key, End = step.End, Limit = step.Limit, Reverse = step.Reverse };
@@ -176,7 +185,7 @@ static object EncodeOutcome(Outcome outcome) => new
 };
 
 record Step(string Kind, string Key, string Value, string End, string[] Keys, int Limit, bool Reverse,
-    long Delta, long? Min, long? Max, bool Clamp, long Version, long? TTL, long ExpireTime);
+    long Delta, long? Min, long? Max, bool Clamp, long Version, long? TTL, long ExpireTime, string[] Arguments);
 
 record WatchPlan(string Prefix, long? AfterVersion, int Count);
 

@@ -83,6 +83,8 @@ void RunSteps(const std::shared_ptr<Run>& run, const seqkv::Transaction& transac
     } else if (kind == "add") {
       transaction.Add(key, step["Delta"],
                       {GetOptional<std::int64_t>(step["Min"]), GetOptional<std::int64_t>(step["Max"]), step["Clamp"]});
+    } else if (kind == "script") {
+      transaction.SetScript({value, step["Keys"], step["Arguments"]});
     } else if (kind == "version") {
       transaction.RequireVersion(key, step["Version"]);
     } else if (kind == "exists") {
@@ -167,6 +169,7 @@ void StartPlan(seqkv::Client& client, const json& plan) {
   options.idempotency_ttl = DecodeTtl(plan["IdempotencyTTL"]);
   client.RunTransaction(run_attempt, options, [run](const seqkv::Result& result) {
     if (result.outcome) run->result["Outcome"] = EncodeOutcome(*result.outcome);
+    if (result.outcome && result.outcome->script_result) run->result["ScriptResult"] = *result.outcome->script_result;
     if (const auto& error = result.error) {
       run->result.update(
           {{"Reason", error->reason}, {"Message", error->message}, {"UnknownID", error->transaction_id}});

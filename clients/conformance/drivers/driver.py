@@ -82,6 +82,8 @@ def run_step(transaction: seqkv.Transaction, step: dict[str, Any], reads: list[d
             transaction.delete_range(key, step["End"])
         case "add":
             transaction.add(key, step["Delta"], minimum=step["Min"], maximum=step["Max"], clamp=step["Clamp"])
+        case "script":
+            transaction.set_script(step["Value"], step["Keys"], step["Arguments"])
         case "version":
             transaction.require_version(key, step["Version"])
         case "exists":
@@ -148,6 +150,11 @@ def run_plan(client: seqkv.Client, plan: dict[str, Any]) -> None:
             run_step(transaction, step, attempt["Reads"])
         attempt.update(ID=transaction.id, IsComplete=True)
 
+    def record_outcome(outcome: seqkv.Outcome) -> None:
+        result["Outcome"] = encode_outcome(outcome)
+        if outcome.script_result is not None:
+            result["ScriptResult"] = outcome.script_result.decode()
+
     try:
         outcome = client.run_transaction(
             run_attempt,
@@ -155,9 +162,10 @@ def run_plan(client: seqkv.Client, plan: dict[str, Any]) -> None:
             idempotency_ttl=decode_ttl(plan["IdempotencyTTL"]),
             max_attempts=plan["MaxAttempts"],
         )
-        result["Outcome"] = encode_outcome(outcome)
+        record_outcome(outcome)
     except seqkv.OutcomeError as error:
-        result.update(Reason=error.reason, Outcome=encode_outcome(error.outcome))
+        result.update(Reason=error.reason, Message=str(error))
+        record_outcome(error.outcome)
     except seqkv.OutcomeUnknownError as error:
         result.update(Reason=error.reason, Message=str(error), UnknownID=error.transaction_id)
     except seqkv.Error as error:

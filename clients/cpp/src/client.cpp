@@ -62,6 +62,13 @@ void QueryOutcome(NodeSet& nodes, Command command, Client::ResultCallback on_res
              });
 }
 
+Client::TransactionFunction NewScriptFunction(Script script) {
+  return [script = std::move(script)](const Transaction& transaction) {
+    transaction.SetScript(script);
+    transaction.Commit();
+  };
+}
+
 }  // namespace
 
 Client::Client(const ClientOptions& options)
@@ -90,6 +97,14 @@ std::future<Result> Client::RunTransaction(TransactionFunction function, Transac
   RunTransaction(std::move(function), std::move(options),
                  [promise](Result result) { promise->set_value(std::move(result)); });
   return future;
+}
+
+void Client::RunScript(Script script, TransactionOptions options, ResultCallback on_result) {
+  RunTransaction(NewScriptFunction(std::move(script)), std::move(options), std::move(on_result));
+}
+
+std::future<Result> Client::RunScript(Script script, TransactionOptions options) {
+  return RunTransaction(NewScriptFunction(std::move(script)), std::move(options));
 }
 
 void Client::GetOutcome(std::string_view transaction_id, ResultCallback on_result) {

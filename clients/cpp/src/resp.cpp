@@ -157,6 +157,7 @@ Outcome DecodeOutcome(const Reply& reply) {
     outcome.failures.push_back(
         {parts.at(0).text, parts.at(1).number, parts.at(2).text, parts.at(3).number, parts.at(4).number});
   }
+  if (fields.size() > 7 && !fields[7].IsNull()) outcome.script_result = fields[7].text;
   return outcome;
 }
 

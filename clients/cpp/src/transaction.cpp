@@ -214,6 +214,15 @@ void Transaction::Add(std::string_view key, std::int64_t delta, const AddOptions
   attempt_->written_keys_.emplace(key);
 }
 
+void Transaction::SetScript(const Script& script) const {
+  if (!attempt_->CheckUsable()) return;
+  Command& mutations = attempt_->mutations_.Add("SCRIPT", script.source);
+  for (const std::vector<std::string>* list : {&script.keys, &script.arguments}) {
+    mutations.Add(static_cast<std::int64_t>(list->size()));
+    for (const std::string& element : *list) mutations.Add(element);
+  }
+}
+
 void Transaction::RequireVersion(std::string_view key, std::int64_t version) const {
   if (attempt_->CheckUsable()) attempt_->conditions_.Add("REQUIRE-VERSION", key, version);
 }

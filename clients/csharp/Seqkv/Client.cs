@@ -75,6 +75,15 @@ namespace Seqkv
             }
         }
 
+        /// <summary>RunTransactionAsync for a transaction that only calls Transaction.SetScript.</summary>
+        public Task<Outcome> RunScriptAsync(
+            string source, Bytes[] keys, Bytes[] arguments, TransactionOptions? options = null,
+            CancellationToken cancellation = default) => RunTransactionAsync(transaction =>
+            {
+                transaction.SetScript(source, keys, arguments);
+                return Task.CompletedTask;
+            }, options, cancellation);
+
         /// <summary>Returns the final outcome of a transaction. If it is undecided, it is aborted for good.</summary>
         public async Task<Outcome> GetOutcomeAsync(string transactionId, CancellationToken cancellation = default) =>
             (await QueryOutcomeAsync("SEQKV.GETOUTCOME", transactionId, cancellation).ConfigureAwait(false))!;

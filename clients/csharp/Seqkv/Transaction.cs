@@ -121,6 +121,21 @@ namespace Seqkv
             if (clamp) mutations.Add("CLAMP");
         }
 
+        /// <summary>
+        /// Makes the sequencer run the Lua code source at the commit, if the reads, conditions and adds pass. The script
+        /// sees the latest values of keys and never conflicts. Other mutations must not write those keys, and reads do
+        /// not see its writes. Its result is in Outcome.ScriptResult.
+        /// </summary>
+        public void SetScript(string source, Bytes[] keys, params Bytes[] arguments)
+        {
+            var statement = new Command().Add("SCRIPT").Add((Bytes)source).Add(keys.Length);
+            foreach (Bytes key in keys) statement.Add(key);
+            statement.Add(arguments.Length);
+            foreach (Bytes argument in arguments) statement.Add(argument);
+            using WriteScope scope = BeginWrite();
+            mutations.Add(statement);
+        }
+
         /// <summary>Fails the transaction unless key has version just before it. An absent key has version 0.</summary>
         public void RequireVersion(Bytes key, long version) =>
             AddCondition(new Command().Add("REQUIRE-VERSION").Add(key).Add(version));

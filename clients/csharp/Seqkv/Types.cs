@@ -110,7 +110,7 @@ namespace Seqkv
         public override string ToString() => $"{Reason} at version {Version}: {Key}{Start}";
     }
 
-    /// <summary>A failed condition or add, by its Index among the conditions or the mutations.</summary>
+    /// <summary>A failed script, or a condition or add by its Index among the conditions or the mutations.</summary>
     public sealed class Failure
     {
         internal Failure(Reply reply) => (Reason, Index, Key, Version, Number) =
@@ -141,6 +141,7 @@ namespace Seqkv
             AddResults = reply[4].Elements.ToDictionary(result => (int)result[0].Number, result => result[1].Number);
             Conflict = reply[5].IsNull ? null : new Conflict(reply[5]);
             Failures = Array.ConvertAll(reply[6].Elements, failure => new Failure(failure));
+            ScriptResult = reply.Elements.Length > 7 ? reply[7].Data : null;
         }
 
         public Status Status { get; }
@@ -155,6 +156,12 @@ namespace Seqkv
         public IReadOnlyDictionary<int, long> AddResults { get; } = new Dictionary<int, long>();
         public Conflict? Conflict { get; }
         public IReadOnlyList<Failure> Failures { get; } = Array.Empty<Failure>();
+        /// <summary>What a script returned or passed to seqkv.reject, or its message after SCRIPT_ERROR.</summary>
+        public byte[]? ScriptResult { get; }
+
+        internal string DescribeLoss() => ScriptResult != null && Failures.Count > 0
+            ? $"{Failures[0].Reason}: {Encoding.UTF8.GetString(ScriptResult, 0, Math.Min(ScriptResult.Length, 512))}"
+            : Conflict?.ToString() ?? string.Join(", ", Failures);
     }
 
     /// <summary>A failed call. Unless it is an OutcomeUnknownException, the call had no effect.</summary>
@@ -170,8 +177,7 @@ namespace Seqkv
     /// <summary>A final outcome without effect. Reason is the name of its status.</summary>
     public sealed class OutcomeException : SeqkvException
     {
-        internal OutcomeException(Outcome outcome)
-            : base(outcome.StatusName, outcome.Conflict?.ToString() ?? string.Join(", ", outcome.Failures)) =>
+        internal OutcomeException(Outcome outcome) : base(outcome.StatusName, outcome.DescribeLoss()) =>
             Outcome = outcome;
 
         public Outcome Outcome { get; }

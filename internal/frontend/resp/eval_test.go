@@ -3,6 +3,8 @@ package resp_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -150,4 +152,13 @@ func TestKeyScopeAppliesToScriptsAndTheirResults(t *testing.T) {
 		redacted := "*7" + strings.TrimSuffix(outcome[2:], " $secret")
 		require.Equal(t, redacted, clients["first"].call("SEQKV.GETOUTCOME "+id))
 	}
+}
+
+// NODE_PATH must name a directory with the packages that testdata/npm_packages.js requires.
+func TestNPMPackages(t *testing.T) {
+	if err := exec.Command("node", "-e", `require("redlock"), require("rate-limiter-flexible")`).Run(); err != nil {
+		t.Skip(err)
+	}
+	_, port, _ := net.SplitHostPort(seqkvtest.StartCluster(t).RESPEndpoint)
+	require.Equal(t, "ok\n", runProgram(t, "", "node", "testdata/npm_packages.js", port))
 }

@@ -59,6 +59,12 @@ struct AddOptions {
   bool clamp = false;
 };
 
+// Lua code that the sequencer runs. It can read and write only keys.
+struct Script {
+  std::string source;
+  std::vector<std::string> keys, arguments;
+};
+
 // Only kCommitted has an effect.
 enum class Status { kCommitted, kConflict, kConditionFailed, kDuplicate, kAborted };
 
@@ -73,7 +79,7 @@ struct Conflict {
   std::string winner_transaction_id;
 };
 
-// A failed condition or add, by its index among the conditions or the mutations.
+// A failed script, or a failed condition or add by its index among the conditions or the mutations.
 struct Failure {
   std::string reason;
   std::int64_t index = 0;
@@ -93,6 +99,8 @@ struct Outcome {
   std::map<std::int64_t, std::int64_t> add_results;
   std::optional<Conflict> conflict;
   std::vector<Failure> failures;
+  // What a script returned or passed to seqkv.reject, or its message if the failure is "SCRIPT_ERROR".
+  std::optional<std::string> script_result;
 };
 
 // A failed call. It had no effect unless IsOutcomeUnknown().
@@ -142,6 +150,9 @@ class Transaction {
   void DeleteRange(std::string_view start, std::string_view end) const;
   // Adds delta to the decimal number at key, without a conflict.
   void Add(std::string_view key, std::int64_t delta, const AddOptions& options = {}) const;
+  // Makes the sequencer run script at the commit, if the reads, conditions and adds pass. It sees the latest values of
+  // its keys and never conflicts. Other mutations must not write those keys, and reads do not see its writes.
+  void SetScript(const Script& script) const;
 
   // Conditions are checked against the state just before the transaction. An absent key has version 0.
   void RequireVersion(std::string_view key, std::int64_t version) const;
@@ -254,6 +265,9 @@ class Client {
   // again, so function must have no other side effects. A Result without error is kCommitted or kDuplicate.
   void RunTransaction(TransactionFunction function, TransactionOptions options, ResultCallback on_result);
   std::future<Result> RunTransaction(TransactionFunction function, TransactionOptions options = {});
+  // RunTransaction for a transaction that has only script.
+  void RunScript(Script script, TransactionOptions options, ResultCallback on_result);
+  std::future<Result> RunScript(Script script, TransactionOptions options = {});
 
   // Gets the final outcome of a transaction. If it is undecided, it is aborted for good.
   void GetOutcome(std::string_view transaction_id, ResultCallback on_result);

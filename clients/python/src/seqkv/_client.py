@@ -74,6 +74,22 @@ class Client:
                 break
         raise error
 
+    def run_script(
+        self,
+        source: str,
+        keys: Sequence[bytes | str] = (),
+        arguments: Sequence[bytes | str | int] = (),
+        *,
+        idempotency_key: bytes | str | None = None,
+        idempotency_ttl: float | None = None,
+    ) -> Outcome:
+        """Is `run_transaction` for a transaction that only calls `Transaction.set_script`."""
+        return self.run_transaction(
+            lambda tx: tx.set_script(source, keys, arguments),
+            idempotency_key=idempotency_key,
+            idempotency_ttl=idempotency_ttl,
+        )
+
     def get_outcome(self, transaction_id: str) -> Outcome:
         """Returns the final outcome of a transaction. If it is undecided, it is aborted for good."""
         return decode_outcome(self._nodes.call(["SEQKV.GETOUTCOME", transaction_id]))

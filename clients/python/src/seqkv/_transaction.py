@@ -143,6 +143,20 @@ class Transaction:
         self._write("ADD", key, delta, *bounds)
         self._has_add = True
 
+    def set_script(
+        self, source: str, keys: Iterable[bytes | str] = (), arguments: Iterable[bytes | str | int] = ()
+    ) -> None:
+        """Makes the sequencer run the Lua code `source` at the commit, if the reads, conditions and adds pass.
+
+        The script sees the latest values of `keys` and never conflicts. Other mutations must not write those keys, and
+        reads do not see its writes. Its result is in `Outcome.script_result`.
+        """
+        if isinstance(arguments, str | bytes):
+            raise TypeError(f"arguments is {arguments!r}, expected a collection")
+        encoded_keys, encoded_arguments = encode_keys(keys), list(map(encode_argument, arguments))
+        lists: list[Argument] = [len(encoded_keys), *encoded_keys, len(encoded_arguments), *encoded_arguments]
+        self._append_statement(self._mutations, "SCRIPT", source, *lists)
+
     def require_version(self, key: bytes | str, version: int) -> None:
         """Fails the transaction unless key has `version` just before it. An absent key has version 0."""
         self._add_condition("REQUIRE-VERSION", key, version)

@@ -50,7 +50,7 @@ class Conflict:
 
 @dataclass(frozen=True)
 class Failure:
-    """A failed condition or add, by its index among the conditions or the mutations."""
+    """A failed script, or a failed condition or add by its index among the conditions or the mutations."""
 
     reason: str
     index: int
@@ -73,6 +73,8 @@ class Outcome:
     """The number that each add wrote, by the index of its mutation."""
     conflict: Conflict | None = None
     failures: list[Failure] = field(default_factory=list)
+    script_result: bytes | None = None
+    """What a script returned or passed to `seqkv.reject`, or its message if the failure is SCRIPT_ERROR."""
 
 
 def decode_outcome(reply: list[Any]) -> Outcome:
@@ -88,6 +90,7 @@ def decode_outcome(reply: list[Any]) -> Outcome:
         dict(add_results),
         conflict,
         [Failure(failure[0].decode(), *failure[1:5]) for failure in failures],
+        reply[7] if len(reply) > 7 else None,
     )
 
 
@@ -114,7 +117,10 @@ class OutcomeError(Error):
     """A final outcome without effect. `reason` is the name of its status."""
 
     def __init__(self, outcome: Outcome) -> None:
-        super().__init__(outcome.status.name, str(outcome.conflict or outcome.failures or "no effect"))
+        message = str(outcome.conflict or outcome.failures or "no effect")
+        if outcome.failures and outcome.script_result is not None:
+            message = f"{outcome.failures[0].reason}: {outcome.script_result[:512]!r}"
+        super().__init__(outcome.status.name, message)
         self.outcome = outcome
 
 
