@@ -5,13 +5,12 @@ import unittest
 
 import redis
 from redis.exceptions import LockNotOwnedError
-from redis_lock import Lock
 
 
 class LockTest(unittest.TestCase):
     def test_only_the_owner_extends_and_releases(self) -> None:
         client = redis.Redis.from_url("redis://" + os.environ["SEQKV_RESP_ENDPOINT"])
-        first, second = (client.lock("lock", timeout=1000, lock_class=Lock) for _ in range(2))
+        first, second = (client.lock("lock", timeout=1000) for _ in range(2))
         with first:
             self.assertFalse(second.acquire(blocking=False))
             first.extend(1000)
