@@ -3340,6 +3340,7 @@ type SequencerStatus_HotKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	ConflictCount uint64                 `protobuf:"varint,2,opt,name=conflict_count,json=conflictCount,proto3" json:"conflict_count,omitempty"`
+	RefusalCount  uint64                 `protobuf:"varint,3,opt,name=refusal_count,json=refusalCount,proto3" json:"refusal_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3384,6 +3385,13 @@ func (x *SequencerStatus_HotKey) GetKey() []byte {
 func (x *SequencerStatus_HotKey) GetConflictCount() uint64 {
 	if x != nil {
 		return x.ConflictCount
+	}
+	return 0
+}
+
+func (x *SequencerStatus_HotKey) GetRefusalCount() uint64 {
+	if x != nil {
+		return x.RefusalCount
 	}
 	return 0
 }
@@ -3664,7 +3672,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\amembers\x18\x06 \x03(\v2\x15.seqkv.wire.v1.MemberR\amembers\x12\x1a\n" +
 	"\bwarnings\x18\a \x03(\tR\bwarnings\x12<\n" +
 	"\tsequencer\x18\b \x01(\v2\x1e.seqkv.wire.v1.SequencerStatusR\tsequencer\x12+\n" +
-	"\x11gateway_addresses\x18\t \x03(\tR\x10gatewayAddresses\"\x89\x03\n" +
+	"\x11gateway_addresses\x18\t \x03(\tR\x10gatewayAddresses\"\xae\x03\n" +
 	"\x0fSequencerStatus\x12B\n" +
 	"\bversions\x18\x01 \x03(\v2&.seqkv.wire.v1.SequencerStatus.VersionR\bversions\x12@\n" +
 	"\bhot_keys\x18\x02 \x03(\v2%.seqkv.wire.v1.SequencerStatus.HotKeyR\ahotKeys\x12\x1f\n" +
@@ -3677,10 +3685,11 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\vmax_version\x18\x02 \x01(\rR\n" +
 	"maxVersion\x12\x1d\n" +
 	"\n" +
-	"node_count\x18\x03 \x01(\rR\tnodeCount\x1aA\n" +
+	"node_count\x18\x03 \x01(\rR\tnodeCount\x1af\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
-	"\x0econflict_count\x18\x02 \x01(\x04R\rconflictCount\"\xd8\x01\n" +
+	"\x0econflict_count\x18\x02 \x01(\x04R\rconflictCount\x12#\n" +
+	"\rrefusal_count\x18\x03 \x01(\x04R\frefusalCount\"\xd8\x01\n" +
 	"\fAnnouncement\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x19\n" +
 	"\brelay_id\x18\x02 \x01(\x06R\arelayId\x12\x1d\n" +

@@ -917,6 +917,7 @@ func (m *SequencerStatus_HotKey) CloneVT() *SequencerStatus_HotKey {
 	}
 	r := new(SequencerStatus_HotKey)
 	r.ConflictCount = m.ConflictCount
+	r.RefusalCount = m.RefusalCount
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2332,6 +2333,9 @@ func (this *SequencerStatus_HotKey) EqualVT(that *SequencerStatus_HotKey) bool {
 		return false
 	}
 	if this.ConflictCount != that.ConflictCount {
+		return false
+	}
+	if this.RefusalCount != that.RefusalCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5048,6 +5052,11 @@ func (m *SequencerStatus_HotKey) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefusalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusalCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ConflictCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConflictCount))
 		i--
@@ -6423,6 +6432,9 @@ func (m *SequencerStatus_HotKey) SizeVT() (n int) {
 	}
 	if m.ConflictCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConflictCount))
+	}
+	if m.RefusalCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefusalCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13266,6 +13278,25 @@ func (m *SequencerStatus_HotKey) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConflictCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusalCount", wireType)
+			}
+			m.RefusalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusalCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20702,6 +20733,25 @@ func (m *SequencerStatus_HotKey) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConflictCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusalCount", wireType)
+			}
+			m.RefusalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusalCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
