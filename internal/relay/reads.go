@@ -51,7 +51,7 @@ func (s *session) handleRead(frame wire.Frame) error {
 	if err := s.conn.Parse(frame, request); err != nil {
 		return err
 	}
-	if err := validateRead(request); err != nil {
+	if err := store.ValidateRead(request); err != nil {
 		return err
 	}
 	request.IsMemoryOnly = false
@@ -73,21 +73,6 @@ func (s *session) handleRead(frame wire.Frame) error {
 		return nil
 	}
 	return s.reads.add(frame.RequestID, request)
-}
-
-func validateRead(request *pb.ReadRequest) error {
-	for _, id := range request.OutcomeIds {
-		if len(id) != len(txn.ID{}) || request.Version != nil {
-			return txn.ErrInvalidArgument.Withf("outcome_ids requires IDs of %d bytes and no version", len(txn.ID{}))
-		}
-	}
-	if scan := request.Scan; scan != nil {
-		if scan.Limit == 0 || scan.Limit > txn.MaxScanRows {
-			return txn.ErrInvalidArgument.Withf("scan limit is %d, expected 1 to %d", scan.Limit, txn.MaxScanRows)
-		}
-		return txn.Range{Start: scan.Start, End: scan.End}.Validate()
-	}
-	return nil
 }
 
 func (q *readQueue) initialize(session *session) {

@@ -77,6 +77,22 @@ func ExceedsMaxBytes(request *pb.ReadRequest, result *pb.ReadResult, resultBytes
 // NewFailedResult returns a result that carries err.
 func NewFailedResult(err error) *pb.ReadResult { return &pb.ReadResult{Error: wire.EncodeError(err)} }
 
+// ValidateRead refuses a request that a backend cannot route.
+func ValidateRead(request *pb.ReadRequest) error {
+	for _, id := range request.OutcomeIds {
+		if len(id) != len(txn.ID{}) || request.Version != nil {
+			return txn.ErrInvalidArgument.Withf("outcome_ids requires IDs of %d bytes and no version", len(txn.ID{}))
+		}
+	}
+	if scan := request.Scan; scan != nil {
+		if scan.Limit == 0 || scan.Limit > txn.MaxScanRows {
+			return txn.ErrInvalidArgument.Withf("scan limit is %d, expected 1 to %d", scan.Limit, txn.MaxScanRows)
+		}
+		return txn.Range{Start: scan.Start, End: scan.End}.Validate()
+	}
+	return nil
+}
+
 // IsFresh reports whether request needs a freshness barrier.
 func IsFresh(request *pb.ReadRequest) bool {
 	return request.Version == nil && request.MinSequence == nil

@@ -168,9 +168,6 @@ func (m *Machine) resolveBatch() {
 	if m.resolver.MayHaveDeadlines() || m.now.Lag != 0 {
 		write.CommitClock = m.expiryClock.describe(m.now)
 	}
-	if m.isSharded {
-		write.WriteFilter = b.BuildWriteFilter()
-	}
 	b.stageStart = m.now.Monotonic
 	m.resolvedCount++
 	m.environment.Commit(write)

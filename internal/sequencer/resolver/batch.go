@@ -61,9 +61,8 @@ type Batch struct {
 	// fetchedOperands has the index in operands of each key of requests.
 	fetchedOperands []int
 	records         []byte
-	// outcomes has the records that this batch creates. Like winners, it is set by Resolve.
+	// outcomes has the records that this batch creates. It is set by Resolve.
 	outcomes []txn.Record
-	winners  []*txn.Transaction
 }
 
 func (b *Batch) reset() {
@@ -72,13 +71,12 @@ func (b *Batch) reset() {
 	}
 	clear(b.finishedSegments)
 	clear(b.items)
-	clear(b.winners)
 	clear(b.earlierOutcomes)
 	*b = Batch{
 		maxEntries: b.maxEntries, maxBytes: b.maxBytes, earlierOutcomes: b.earlierOutcomes,
 		items: b.items[:0], finishedSegments: b.finishedSegments[:0], operands: b.operands[:0],
 		fetchedOperands: b.fetchedOperands[:0], records: b.records[:0], Verdicts: b.Verdicts[:0],
-		winners: b.winners[:0], outcomes: b.outcomes[:0], batchScripts: b.batchScripts.reset(),
+		outcomes: b.outcomes[:0], batchScripts: b.batchScripts.reset(),
 	}
 }
 

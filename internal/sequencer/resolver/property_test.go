@@ -173,7 +173,6 @@ func (r *propertyRun) resolve() error {
 	}
 	b.write = r.holder.Resolve(resolver.Time{Monotonic: r.now, Cluster: r.getClusterTime()},
 		r.getClusterTime()-propertyRetention.Microseconds())
-	b.write.WriteFilter = b.BuildWriteFilter()
 	if b.Len() > 0 {
 		b.write.Spans = []*pb.Span{{Start: b.chunk.Start, Count: uint32(b.Len())}}
 	}

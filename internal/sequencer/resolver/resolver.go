@@ -226,7 +226,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 		write.Results = store.AppendScriptResult(write.Results, status, r.detail, r.scriptWrites)
 		b.Counts[status]++
 		if status == txn.StatusCommitted {
-			b.winners, it.isCommitted = append(b.winners, &it.transaction), true
+			it.isCommitted = true
 		}
 	}
 	r.cacheOperands(b)

@@ -168,16 +168,6 @@ func (s *Store) Commit(batch *pb.Batch) (refusal, violation error) {
 	if err := changes.Expand(batch, entries); err != nil {
 		return nil, err
 	}
-	for _, write := range changes.Writes {
-		if filter := store.WriteFilter(batch.WriteFilter); len(filter) > 0 {
-			s.Coverage["write filter"]++
-			if write.Kind == txn.MutationDeleteRange ||
-				!filter.MayContain(store.HashFilterKey(write.Key)) {
-				return nil, fmt.Errorf("write filter of batch %d lacks the write of kind %d to %q", batch.Sequence,
-					write.Kind, write.Key)
-			}
-		}
-	}
 	s.applyWrites(changes.Writes)
 	if err := s.checkOutcomes(batch, queued, changes.Outcomes); err != nil {
 		return nil, fmt.Errorf("batch %d: %w", batch.Sequence, err)

@@ -269,10 +269,6 @@ func (d *Driver) Decide(decisions ...*Decision) *pb.Batch {
 			d.decideEntry(batch, model, entry, byID[txn.Entry(entry).ID()])
 		}
 	}
-	// A filter is optional, so some batches have none.
-	if batch.Sequence%4 != 0 {
-		batch.WriteFilter = model.buildWriteFilter(d.GetModel())
-	}
 	_, err := store.ApplyBatch(d.State, batch)
 	require.NoError(d.t, err)
 	d.Snapshots[batch.LastVersion] = model

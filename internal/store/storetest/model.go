@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	"github.com/seqkv/seqkv/internal/pb"
-	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -41,19 +40,6 @@ func (m Model) apply(transaction *txn.Transaction, version uint64) (addResults [
 		m[key] = Row{key, transaction.ID.String(), version}
 	}
 	return addResults
-}
-
-// buildWriteFilter returns a filter of the keys whose rows differ between previous and m.
-func (m Model) buildWriteFilter(previous Model) store.WriteFilter {
-	filter := store.NewWriteFilter(len(m))
-	for _, rows := range []Model{previous, m} {
-		for key := range rows {
-			if m[key] != previous[key] {
-				filter.Add(store.HashFilterKey([]byte(key)))
-			}
-		}
-	}
-	return filter
 }
 
 // Scan returns the rows from start up to end, which is empty for no bound, in scan order.

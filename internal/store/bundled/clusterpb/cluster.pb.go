@@ -130,7 +130,7 @@ func (x StreamRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StreamRequest_Kind.Descriptor instead.
 func (StreamRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{32, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type ExportRequest_Kind int32
@@ -184,7 +184,7 @@ func (x ExportRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExportRequest_Kind.Descriptor instead.
 func (ExportRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{33, 0}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // Process is one store process. Its name identifies it, also after the loss of its disk.
@@ -2473,148 +2473,8 @@ func (x *Head) GetVersion() uint64 {
 	return 0
 }
 
-// Vote is what a replica of partition 0 knows at one instant, without asking its peers.
-type Vote struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	// Set by a leader that has committed in its term: its last committed batch and its voters.
-	Head   *Head    `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
-	Voters []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
-	// The batches after the sequence in the request through head, or none.
-	Filters       []*BatchFilter `protobuf:"bytes,4,rep,name=filters,proto3" json:"filters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Vote) Reset() {
-	*x = Vote{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Vote) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Vote) ProtoMessage() {}
-
-func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Vote.ProtoReflect.Descriptor instead.
-func (*Vote) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *Vote) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *Vote) GetHead() *Head {
-	if x != nil {
-		return x.Head
-	}
-	return nil
-}
-
-func (x *Vote) GetVoters() []string {
-	if x != nil {
-		return x.Voters
-	}
-	return nil
-}
-
-func (x *Vote) GetFilters() []*BatchFilter {
-	if x != nil {
-		return x.Filters
-	}
-	return nil
-}
-
-// BatchFilter describes the writes of a committed batch.
-type BatchFilter struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Sequence  uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Version   uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	HasWrites bool                   `protobuf:"varint,3,opt,name=has_writes,json=hasWrites,proto3" json:"has_writes,omitempty"`
-	// Batch.write_filter.
-	Keys          []byte `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BatchFilter) Reset() {
-	*x = BatchFilter{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BatchFilter) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BatchFilter) ProtoMessage() {}
-
-func (x *BatchFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BatchFilter.ProtoReflect.Descriptor instead.
-func (*BatchFilter) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *BatchFilter) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *BatchFilter) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *BatchFilter) GetHasWrites() bool {
-	if x != nil {
-		return x.HasWrites
-	}
-	return false
-}
-
-func (x *BatchFilter) GetKeys() []byte {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-// ShardReads are requests that each lie within one shard. They may have both version and min_sequence.
+// ShardReads are requests that each lie within one shard. They may have both version and min_sequence. One without
+// min_sequence waits for no batch: unless the copy has passed its version, the result is of the last applied batch.
 type ShardReads struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*pb.ReadRequest      `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -2627,7 +2487,7 @@ type ShardReads struct {
 
 func (x *ShardReads) Reset() {
 	*x = ShardReads{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2499,7 @@ func (x *ShardReads) String() string {
 func (*ShardReads) ProtoMessage() {}
 
 func (x *ShardReads) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2512,7 @@ func (x *ShardReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReads.ProtoReflect.Descriptor instead.
 func (*ShardReads) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardReads) GetRequests() []*pb.ReadRequest {
@@ -2680,7 +2540,7 @@ type SharedRanges struct {
 
 func (x *SharedRanges) Reset() {
 	*x = SharedRanges{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2552,7 @@ func (x *SharedRanges) String() string {
 func (*SharedRanges) ProtoMessage() {}
 
 func (x *SharedRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2565,7 @@ func (x *SharedRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedRanges.ProtoReflect.Descriptor instead.
 func (*SharedRanges) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SharedRanges) GetSequence() uint64 {
@@ -2734,7 +2594,7 @@ type SharedRange struct {
 
 func (x *SharedRange) Reset() {
 	*x = SharedRange{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2606,7 @@ func (x *SharedRange) String() string {
 func (*SharedRange) ProtoMessage() {}
 
 func (x *SharedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2619,7 @@ func (x *SharedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedRange.ProtoReflect.Descriptor instead.
 func (*SharedRange) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SharedRange) GetStart() []byte {
@@ -2795,7 +2655,7 @@ type CachePage struct {
 
 func (x *CachePage) Reset() {
 	*x = CachePage{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2667,7 @@ func (x *CachePage) String() string {
 func (*CachePage) ProtoMessage() {}
 
 func (x *CachePage) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2680,7 @@ func (x *CachePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachePage.ProtoReflect.Descriptor instead.
 func (*CachePage) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CachePage) GetRanges() []byte {
@@ -2846,7 +2706,7 @@ type ShardResults struct {
 
 func (x *ShardResults) Reset() {
 	*x = ShardResults{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +2718,7 @@ func (x *ShardResults) String() string {
 func (*ShardResults) ProtoMessage() {}
 
 func (x *ShardResults) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +2731,7 @@ func (x *ShardResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResults.ProtoReflect.Descriptor instead.
 func (*ShardResults) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardResults) GetResults() []*pb.ReadResult {
@@ -2890,8 +2750,7 @@ type StreamRequest struct {
 	Extents   []*Extent              `protobuf:"bytes,4,rep,name=extents,proto3" json:"extents,omitempty"`
 	// Least time in microseconds between two chunks that are not full.
 	Interval int64 `protobuf:"varint,5,opt,name=interval,proto3" json:"interval,omitempty"`
-	// With KIND_BATCHES: chunks may have Chunk.joined, and batches may wait for a tick or a demand. A store may
-	// ignore it.
+	// With KIND_BATCHES: chunks may have Chunk.joined, and batches may wait for a tick. A store may ignore it.
 	IsJoined      bool `protobuf:"varint,6,opt,name=is_joined,json=isJoined,proto3" json:"is_joined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2899,7 +2758,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +2770,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +2783,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StreamRequest) GetKind() StreamRequest_Kind {
@@ -2994,7 +2853,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +2865,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +2878,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportRequest) GetKind() ExportRequest_Kind {
@@ -3095,7 +2954,7 @@ type PinnedExtents struct {
 
 func (x *PinnedExtents) Reset() {
 	*x = PinnedExtents{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +2966,7 @@ func (x *PinnedExtents) String() string {
 func (*PinnedExtents) ProtoMessage() {}
 
 func (x *PinnedExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +2979,7 @@ func (x *PinnedExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedExtents.ProtoReflect.Descriptor instead.
 func (*PinnedExtents) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PinnedExtents) GetExtents() []*Extent {
@@ -3145,7 +3004,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3016,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3029,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -3225,7 +3084,7 @@ type InitResult struct {
 
 func (x *InitResult) Reset() {
 	*x = InitResult{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[36]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3096,7 @@ func (x *InitResult) String() string {
 func (*InitResult) ProtoMessage() {}
 
 func (x *InitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[36]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3109,7 @@ func (x *InitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResult.ProtoReflect.Descriptor instead.
 func (*InitResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *InitResult) GetIsNew() bool {
@@ -3272,7 +3131,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[37]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3143,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[37]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3156,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecoverRequest) GetAreCopiesCurrent() bool {
@@ -3327,7 +3186,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[38]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3198,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[38]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3211,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ChangeRequest) GetAddAddresses() []string {
@@ -3424,7 +3283,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[39]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3295,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[39]
+	mi := &file_seqkv_cluster_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3308,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_seqkv_cluster_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Description) GetTopology() *Topology {
@@ -3683,18 +3542,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\"<\n" +
 	"\x04Head\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x97\x01\n" +
-	"\x04Vote\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12*\n" +
-	"\x04head\x18\x02 \x01(\v2\x16.seqkv.cluster.v1.HeadR\x04head\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\tR\x06voters\x127\n" +
-	"\afilters\x18\x04 \x03(\v2\x1d.seqkv.cluster.v1.BatchFilterR\afilters\"v\n" +
-	"\vBatchFilter\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
-	"\n" +
-	"has_writes\x18\x03 \x01(\bR\thasWrites\x12\x12\n" +
-	"\x04keys\x18\x04 \x01(\fR\x04keys\"h\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"h\n" +
 	"\n" +
 	"ShardReads\x126\n" +
 	"\brequests\x18\x01 \x03(\v2\x1a.seqkv.wire.v1.ReadRequestR\brequests\x12\"\n" +
@@ -3791,7 +3639,7 @@ func file_seqkv_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_seqkv_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(Readiness)(0),          // 0: seqkv.cluster.v1.Readiness
 	(StreamRequest_Kind)(0), // 1: seqkv.cluster.v1.StreamRequest.Kind
@@ -3821,29 +3669,27 @@ var file_seqkv_cluster_v1_cluster_proto_goTypes = []any{
 	(*ProposeRequest)(nil),  // 25: seqkv.cluster.v1.ProposeRequest
 	(*ProposeResult)(nil),   // 26: seqkv.cluster.v1.ProposeResult
 	(*Head)(nil),            // 27: seqkv.cluster.v1.Head
-	(*Vote)(nil),            // 28: seqkv.cluster.v1.Vote
-	(*BatchFilter)(nil),     // 29: seqkv.cluster.v1.BatchFilter
-	(*ShardReads)(nil),      // 30: seqkv.cluster.v1.ShardReads
-	(*SharedRanges)(nil),    // 31: seqkv.cluster.v1.SharedRanges
-	(*SharedRange)(nil),     // 32: seqkv.cluster.v1.SharedRange
-	(*CachePage)(nil),       // 33: seqkv.cluster.v1.CachePage
-	(*ShardResults)(nil),    // 34: seqkv.cluster.v1.ShardResults
-	(*StreamRequest)(nil),   // 35: seqkv.cluster.v1.StreamRequest
-	(*ExportRequest)(nil),   // 36: seqkv.cluster.v1.ExportRequest
-	(*PinnedExtents)(nil),   // 37: seqkv.cluster.v1.PinnedExtents
-	(*InitRequest)(nil),     // 38: seqkv.cluster.v1.InitRequest
-	(*InitResult)(nil),      // 39: seqkv.cluster.v1.InitResult
-	(*RecoverRequest)(nil),  // 40: seqkv.cluster.v1.RecoverRequest
-	(*ChangeRequest)(nil),   // 41: seqkv.cluster.v1.ChangeRequest
-	(*Description)(nil),     // 42: seqkv.cluster.v1.Description
-	(*pb.State)(nil),        // 43: seqkv.wire.v1.State
-	(*pb.Span)(nil),         // 44: seqkv.wire.v1.Span
-	(*pb.Guard)(nil),        // 45: seqkv.wire.v1.Guard
-	(*pb.BulkLoad)(nil),     // 46: seqkv.wire.v1.BulkLoad
-	(*pb.Error)(nil),        // 47: seqkv.wire.v1.Error
-	(*pb.ReadRequest)(nil),  // 48: seqkv.wire.v1.ReadRequest
-	(*pb.Row)(nil),          // 49: seqkv.wire.v1.Row
-	(*pb.ReadResult)(nil),   // 50: seqkv.wire.v1.ReadResult
+	(*ShardReads)(nil),      // 28: seqkv.cluster.v1.ShardReads
+	(*SharedRanges)(nil),    // 29: seqkv.cluster.v1.SharedRanges
+	(*SharedRange)(nil),     // 30: seqkv.cluster.v1.SharedRange
+	(*CachePage)(nil),       // 31: seqkv.cluster.v1.CachePage
+	(*ShardResults)(nil),    // 32: seqkv.cluster.v1.ShardResults
+	(*StreamRequest)(nil),   // 33: seqkv.cluster.v1.StreamRequest
+	(*ExportRequest)(nil),   // 34: seqkv.cluster.v1.ExportRequest
+	(*PinnedExtents)(nil),   // 35: seqkv.cluster.v1.PinnedExtents
+	(*InitRequest)(nil),     // 36: seqkv.cluster.v1.InitRequest
+	(*InitResult)(nil),      // 37: seqkv.cluster.v1.InitResult
+	(*RecoverRequest)(nil),  // 38: seqkv.cluster.v1.RecoverRequest
+	(*ChangeRequest)(nil),   // 39: seqkv.cluster.v1.ChangeRequest
+	(*Description)(nil),     // 40: seqkv.cluster.v1.Description
+	(*pb.State)(nil),        // 41: seqkv.wire.v1.State
+	(*pb.Span)(nil),         // 42: seqkv.wire.v1.Span
+	(*pb.Guard)(nil),        // 43: seqkv.wire.v1.Guard
+	(*pb.BulkLoad)(nil),     // 44: seqkv.wire.v1.BulkLoad
+	(*pb.Error)(nil),        // 45: seqkv.wire.v1.Error
+	(*pb.ReadRequest)(nil),  // 46: seqkv.wire.v1.ReadRequest
+	(*pb.Row)(nil),          // 47: seqkv.wire.v1.Row
+	(*pb.ReadResult)(nil),   // 48: seqkv.wire.v1.ReadResult
 }
 var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: seqkv.cluster.v1.Partition.placement:type_name -> seqkv.cluster.v1.Placement
@@ -3853,7 +3699,7 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	5,  // 4: seqkv.cluster.v1.Topology.partitions:type_name -> seqkv.cluster.v1.Partition
 	7,  // 5: seqkv.cluster.v1.Topology.shards:type_name -> seqkv.cluster.v1.Shard
 	8,  // 6: seqkv.cluster.v1.Identity.topology:type_name -> seqkv.cluster.v1.Topology
-	43, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
+	41, // 7: seqkv.cluster.v1.Snapshot.state:type_name -> seqkv.wire.v1.State
 	8,  // 8: seqkv.cluster.v1.Snapshot.topology:type_name -> seqkv.cluster.v1.Topology
 	6,  // 9: seqkv.cluster.v1.Holdings.extents:type_name -> seqkv.cluster.v1.Extent
 	6,  // 10: seqkv.cluster.v1.Holdings.damaged_extents:type_name -> seqkv.cluster.v1.Extent
@@ -3864,13 +3710,13 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	14, // 15: seqkv.cluster.v1.PartialCopy.skipped:type_name -> seqkv.cluster.v1.Loss
 	13, // 16: seqkv.cluster.v1.Loss.rows:type_name -> seqkv.cluster.v1.KeyRange
 	13, // 17: seqkv.cluster.v1.Loss.outcomes:type_name -> seqkv.cluster.v1.KeyRange
-	44, // 18: seqkv.cluster.v1.ReplicaReport.decided_spans:type_name -> seqkv.wire.v1.Span
-	45, // 19: seqkv.cluster.v1.ReplicaReport.observed_record:type_name -> seqkv.wire.v1.Guard
+	42, // 18: seqkv.cluster.v1.ReplicaReport.decided_spans:type_name -> seqkv.wire.v1.Span
+	43, // 19: seqkv.cluster.v1.ReplicaReport.observed_record:type_name -> seqkv.wire.v1.Guard
 	6,  // 20: seqkv.cluster.v1.ImportReport.extent:type_name -> seqkv.cluster.v1.Extent
 	6,  // 21: seqkv.cluster.v1.StoredPosition.extents:type_name -> seqkv.cluster.v1.Extent
-	46, // 22: seqkv.cluster.v1.StoredPosition.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
+	44, // 22: seqkv.cluster.v1.StoredPosition.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
 	8,  // 23: seqkv.cluster.v1.Report.topology:type_name -> seqkv.cluster.v1.Topology
-	43, // 24: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
+	41, // 24: seqkv.cluster.v1.Report.state:type_name -> seqkv.wire.v1.State
 	15, // 25: seqkv.cluster.v1.Report.replicas:type_name -> seqkv.cluster.v1.ReplicaReport
 	6,  // 26: seqkv.cluster.v1.Report.extents:type_name -> seqkv.cluster.v1.Extent
 	16, // 27: seqkv.cluster.v1.Report.import:type_name -> seqkv.cluster.v1.ImportReport
@@ -3884,27 +3730,25 @@ var file_seqkv_cluster_v1_cluster_proto_depIdxs = []int32{
 	6,  // 35: seqkv.cluster.v1.ReplayReport.extent:type_name -> seqkv.cluster.v1.Extent
 	13, // 36: seqkv.cluster.v1.ShardUsage.range:type_name -> seqkv.cluster.v1.KeyRange
 	23, // 37: seqkv.cluster.v1.Usage.shards:type_name -> seqkv.cluster.v1.ShardUsage
-	47, // 38: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
-	43, // 39: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
-	27, // 40: seqkv.cluster.v1.Vote.head:type_name -> seqkv.cluster.v1.Head
-	29, // 41: seqkv.cluster.v1.Vote.filters:type_name -> seqkv.cluster.v1.BatchFilter
-	48, // 42: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
-	32, // 43: seqkv.cluster.v1.SharedRanges.ranges:type_name -> seqkv.cluster.v1.SharedRange
-	49, // 44: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
-	50, // 45: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
-	1,  // 46: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
-	6,  // 47: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
-	2,  // 48: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
-	6,  // 49: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
-	6,  // 50: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
-	6,  // 51: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
-	8,  // 52: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
-	18, // 53: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	45, // 38: seqkv.cluster.v1.ProposeResult.error:type_name -> seqkv.wire.v1.Error
+	41, // 39: seqkv.cluster.v1.ProposeResult.state:type_name -> seqkv.wire.v1.State
+	46, // 40: seqkv.cluster.v1.ShardReads.requests:type_name -> seqkv.wire.v1.ReadRequest
+	30, // 41: seqkv.cluster.v1.SharedRanges.ranges:type_name -> seqkv.cluster.v1.SharedRange
+	47, // 42: seqkv.cluster.v1.SharedRange.rows:type_name -> seqkv.wire.v1.Row
+	48, // 43: seqkv.cluster.v1.ShardResults.results:type_name -> seqkv.wire.v1.ReadResult
+	1,  // 44: seqkv.cluster.v1.StreamRequest.kind:type_name -> seqkv.cluster.v1.StreamRequest.Kind
+	6,  // 45: seqkv.cluster.v1.StreamRequest.extents:type_name -> seqkv.cluster.v1.Extent
+	2,  // 46: seqkv.cluster.v1.ExportRequest.kind:type_name -> seqkv.cluster.v1.ExportRequest.Kind
+	6,  // 47: seqkv.cluster.v1.ExportRequest.extent:type_name -> seqkv.cluster.v1.Extent
+	6,  // 48: seqkv.cluster.v1.ExportRequest.outcome_extents:type_name -> seqkv.cluster.v1.Extent
+	6,  // 49: seqkv.cluster.v1.PinnedExtents.extents:type_name -> seqkv.cluster.v1.Extent
+	8,  // 50: seqkv.cluster.v1.Description.topology:type_name -> seqkv.cluster.v1.Topology
+	18, // 51: seqkv.cluster.v1.Description.reports:type_name -> seqkv.cluster.v1.Report
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_cluster_proto_init() }
@@ -3917,16 +3761,16 @@ func file_seqkv_cluster_v1_cluster_proto_init() {
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[12].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[15].OneofWrappers = []any{}
 	file_seqkv_cluster_v1_cluster_proto_msgTypes[18].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[33].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[37].OneofWrappers = []any{}
-	file_seqkv_cluster_v1_cluster_proto_msgTypes[38].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[31].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[35].OneofWrappers = []any{}
+	file_seqkv_cluster_v1_cluster_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_cluster_v1_cluster_proto_rawDesc), len(file_seqkv_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

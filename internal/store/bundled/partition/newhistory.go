@@ -230,7 +230,6 @@ func (r *Replica) startHistory(batch *pb.Batch) error {
 	}
 	if snapshot.State.Sequence != r.state.Sequence {
 		r.batches.setEnd(snapshot.State.Sequence)
-		r.Filters.discardAfter(snapshot.State.Sequence)
 	}
 	r.state, r.topology = snapshot.State, snapshot.Topology
 	return nil

@@ -72,7 +72,6 @@ func TestNewHistoryHidesDiscardedBatches(t *testing.T) {
 	addBatch := func(logIndex, sequence, version uint64) {
 		batch := &pb.Batch{Sequence: sequence, LastVersion: version}
 		r.batches.add(logIndex, newMessageRecord(recordBatch, batch), 0, version)
-		r.Filters.Add(batch)
 	}
 	for sequence := range uint64(3) {
 		addBatch(10+sequence, sequence+1, sequence+1)
@@ -85,8 +84,7 @@ func TestNewHistoryHidesDiscardedBatches(t *testing.T) {
 	refs := r.batches.findChunk(0)
 	require.Len(t, refs, 2)
 	require.Equal(t, []uint64{10, 20, 11}, []uint64{refs[0].logIndex, refs[1].logIndex, earlierRefs[1].logIndex})
-	require.Equal(t, Head{Sequence: 2, Version: 1000}, r.Filters.find(2).Head)
-	require.Nil(t, r.Filters.find(3))
+	require.Equal(t, Head{Sequence: 2, Version: 1000}, r.GetHead(20))
 }
 
 func TestBatchesAreDiscardedOnlyIfNoRunningReplicaCanGetTheirEntries(t *testing.T) {

@@ -65,9 +65,6 @@ type Replica struct {
 
 	recoveryState
 
-	// Filters has the latest applied batches.
-	Filters FilterHistory
-
 	expansions expansionCache
 	// window paces the large records that this replica appends, and seriesTurn admits one series of fragments.
 	window     lane.Window
@@ -213,7 +210,6 @@ func (r *Replica) applyRecord(entry consensus.Entry, message any) (*pb.State, er
 		isApplied, err := store.ApplyBatch(r.state, message)
 		if isApplied {
 			r.batches.add(logIndex, data, r.time, r.state.Version)
-			r.Filters.Add(message)
 		}
 		return nil, err
 	case *pb.Update:

@@ -77,6 +77,10 @@ func (d *Store) Read(
 // readPart is Read for a router. Without a MinSequence, request waits for no batch: if the engine has not passed its
 // version, the result is of the last batch, and names that.
 func (d *Store) readPart(ctx context.Context, request *pb.ReadRequest, timeout time.Duration) *pb.ReadResult {
+	// The relay of a host has only the rights of a node.
+	if err := store.ValidateRead(request); err != nil {
+		return store.NewFailedResult(err)
+	}
 	if request.MinSequence == nil && request.Version != nil && request.SnapshotId == 0 &&
 		!d.hasPassedVersion(*request.Version) {
 		latest := &pb.ReadRequest{

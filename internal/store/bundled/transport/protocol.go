@@ -22,12 +22,12 @@ const (
 	TypeChange      // ChangeRequest, Topology.
 	TypeDescribe    // None, Description.
 	TypeRecover     // RecoverRequest, none.
-	TypeProbeTerm   // Head, Vote.
+	TypeProbeTerm   // Probe, ProbeReply.
 	TypeUsage       // UsageRequest, Usage. It needs cluster version 4.
 	TypeSnapshot    // pb.SnapshotRequest, PinnedExtents. It needs cluster version 4.
 	TypeShareRanges // SharedRanges, no reply. It needs protocol version 5.
 	TypeCachePage   // KeyRange, CachePage. It needs protocol version 5.
-	TypeDemand      // Head, no reply. It follows a StreamRequest with is_joined, from protocol version 5.
+	_               // Protocol version 5 sends demands for batches with this type.
 	TypeRun         // RunChunk, and an empty reply to the last one. It needs cluster version 6.
 	TypeStaging     // StagingRequest, StagingReport. It needs cluster version 6.
 	TypeSpread      // SpreadRequest, Topology with only its version. It needs cluster version 6.
