@@ -1,6 +1,6 @@
 // Package bundled is the bundled store.Backend. It creates, connects and stops the packages below it,
 // which own all state. Each imports only those listed before it: waitlist, codec, transport, topology,
-// datadir, wal, consensus, membership, partition, barrier, feed, shard, router, admin.
+// datadir, wal, consensus, membership, partition, barrier, feed, recent, shard, router, admin.
 //
 // The queue is a set of Raft groups, the partitions. Partition 0 also has the commit log, the lease
 // and the topology, which assigns partitions and shards to processes. The default layout is one

@@ -60,14 +60,6 @@ func (s *Stream) Receive(message wire.Unmarshaler, timeout time.Duration) error 
 	return s.conn.Parse(frame, message)
 }
 
-// Send sends a frame to the peer. It is safe for use during Receive.
-func (s *Stream) Send(frameType wire.Type, message wire.Message) {
-	s.conn.Send(wire.Frame{Type: frameType}, message)
-}
-
-// GetVersion returns the protocol version of the stream.
-func (s *Stream) GetVersion() uint8 { return s.conn.Version }
-
 func (s *Stream) Close() {
 	s.stop()
 	s.conn.Close()
