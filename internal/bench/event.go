@@ -28,7 +28,7 @@ const (
 // EventSyntax describes the names of events.
 const EventSyntax = "rolling-restart, rolling-upgrade, restart-all, overload, cpu-hog, login-storm, or " +
 	"ACTION-TARGET[+ACTION-TARGET] with ACTION kill, restart, pause, partition, drop, delay, busy, starve or evict and " +
-	"TARGET sequencer, standby, store-leader, store-follower or both"
+	"TARGET sequencer, standby, store-leader, store-follower, store-copy or both"
 
 const (
 	// A cluster has recovered when no transaction has been in flight for recoveredAge.

@@ -37,6 +37,8 @@ const (
 	targetStandby       = "standby"
 	targetStoreLeader   = "store-leader"
 	targetStoreFollower = "store-follower"
+	// targetStoreCopy is the last store that is not the leader. With a dedicated log it has only shards.
+	targetStoreCopy = "store-copy"
 	// targetBoth is the sequencer and the store leader.
 	targetBoth = "both"
 )
@@ -60,7 +62,7 @@ func parseFaults(name string) (faults []fault, ok bool) {
 		}
 		for _, target := range targets {
 			if !slices.Contains(actions, action) ||
-				!slices.Contains([]string{targetSequencer, targetStandby, targetStoreLeader, targetStoreFollower},
+				!slices.Contains([]string{targetSequencer, targetStandby, targetStoreLeader, targetStoreFollower, targetStoreCopy},
 					target) ||
 				slices.ContainsFunc(faults, func(other fault) bool { return other.target == target }) {
 				return nil, false
@@ -99,6 +101,12 @@ func (t *trial) findTarget(target string) (string, targetProcess, error) {
 			return store.Name != name
 		}); index >= 0 {
 			name = t.cluster.Stores[index].Name
+		}
+	case targetStoreCopy:
+		for _, store := range t.cluster.Stores {
+			if store.Name != t.status.GetStoreLeader() {
+				name = store.Name
+			}
 		}
 	}
 	if worker := t.workerPool.FindWorker(name); worker != nil {
