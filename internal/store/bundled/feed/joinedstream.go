@@ -33,7 +33,7 @@ type Delivery struct {
 	extents topology.ExtentSet
 }
 
-// StorageReader reads the batches for the storage of a sharded layout. They are up to deliveryInterval late.
+// StorageReader reads the batches for paced storage. They are up to deliveryInterval late.
 type StorageReader struct{ reader *Reader }
 
 // NewStorageReader returns a reader of the batches after afterSequence. The caller closes it.

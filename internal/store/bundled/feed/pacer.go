@@ -10,7 +10,7 @@ import (
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-// deliveryInterval separates the chunks of batches for the storage of a sharded layout. Most reads get the writes in
+// deliveryInterval separates the chunks of batches for paced storage. Most reads get the writes in
 // between from the log, and the others wait for up to one interval. See journal/recent-writes.md.
 const deliveryInterval = timing.TickInterval
 

@@ -28,7 +28,7 @@ type forwarder struct {
 	readLatency atomic.Int64
 	// appliedSequence is the batch of the peer's last answer to an early part.
 	appliedSequence atomic.Uint64
-	link linkChecker
+	link            linkChecker
 
 	mutex sync.Mutex
 	// calls wait for the next frame.

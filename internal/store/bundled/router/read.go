@@ -30,7 +30,7 @@ func (r *Router) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.Rea
 	results := make([]*pb.ReadResult, len(requests))
 	r.readLongSnapshots(ctx, requests, results)
 	known, table, data := r.getKnownHeadFor(requests), r.table.Load(), r.config.Shards.GetStore()
-	isLocal := table.isLocal && !table.IsSharded && data != nil
+	isLocal := table.isLocal && !table.isPaced && data != nil
 	needsBarrier := func(request *pb.ReadRequest) bool {
 		return store.IsFresh(request) || request.GetVersion() > known.Version ||
 			(!isLocal && request.GetMinSequence() > known.Sequence)

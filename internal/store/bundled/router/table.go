@@ -7,6 +7,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/shard"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/timing"
 )
@@ -24,6 +25,8 @@ type routingTable struct {
 	isBehind map[int]bool
 	// isLocal reports that this process is the first choice for every shard.
 	isLocal bool
+	// isPaced is shard.IsPaced for this process.
+	isPaced bool
 	// isCoalescing reports that some shard is read from a peer whose requests share frames.
 	isCoalescing bool
 	// forwarders has an element for each peer of the view.
@@ -49,7 +52,7 @@ func newRoutingTable(view *membership.View, previous map[*membership.Peer]*forwa
 	if view.Topology == nil {
 		return r
 	}
-	r.isLocal, r.isBehind = true, map[int]bool{}
+	r.isLocal, r.isPaced, r.isBehind = true, shard.IsPaced(view), map[int]bool{}
 	missingCount := 0
 	for index, assignment := range view.Topology.Shards {
 		if r.getBestLag(assignment) > timing.AttemptTimeout.Microseconds() {

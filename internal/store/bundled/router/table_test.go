@@ -17,9 +17,11 @@ func newTestTable() (*routingTable, *clusterpb.Shard) {
 		Placement: &clusterpb.Placement{Members: []string{"c", "d", "e"}},
 	}
 	r := &membership.View{
-		Topology: &clusterpb.Topology{ReplicaCount: 3},
-		Reports:  map[string]*clusterpb.Report{},
-		Peers:    map[string]*membership.Peer{},
+		Topology: &clusterpb.Topology{
+			ReplicaCount: 3, Partitions: []*clusterpb.Partition{{Placement: assignment.Placement}},
+		},
+		Reports: map[string]*clusterpb.Report{},
+		Peers:   map[string]*membership.Peer{},
 	}
 	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
 		r.Topology.Processes = append(r.Topology.Processes, &clusterpb.Process{Name: name})

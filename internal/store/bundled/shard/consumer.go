@@ -7,16 +7,37 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/feed"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 )
 
 // maxReadAheadChunks limits the chunks of batches that are read but not applied.
 const maxReadAheadChunks = 16
 
+// IsPaced reports whether storage in view gets its batches in chunks, for which reads do not wait. Otherwise it has all
+// shards and a replica of the commit log, and applies each batch at once.
+func IsPaced(view *membership.View) bool {
+	return view.IsSharded ||
+		(view.Topology != nil && !topology.IsHolder(view.Topology.Partitions[0].Placement, view.Local.Name))
+}
+
 // consumeBatches returns txn.ErrTruncated if the log no longer has what the engine needs.
-func (d *Store) consumeBatches() error {
+func (d *Store) consumeBatches() (err error) {
+	for err == nil {
+		if IsPaced(d.config.Cluster.GetView()) {
+			err = d.consumeDeliveries()
+		} else {
+			err = d.consumeUnpacedBatches()
+		}
+	}
+	return err
+}
+
+// consumeUnpacedBatches returns nil once storage is paced.
+func (d *Store) consumeUnpacedBatches() error {
 	reader := d.config.Feed.NewBatchReader(d.applied.GetValue())
 	defer reader.Close()
-	for !d.config.Cluster.GetView().IsSharded {
+	for !IsPaced(d.config.Cluster.GetView()) {
 		batches, err := reader.ReadBatches(d.ctx)
 		if err == nil {
 			err = d.applyBatches(feed.Delivery{Batches: batches}, len(batches) == 1)
@@ -25,11 +46,11 @@ func (d *Store) consumeBatches() error {
 			return err
 		}
 	}
-	reader.Close()
-	return d.consumeDeliveries()
+	return nil
 }
 
-// consumeDeliveries receives and decompresses the batches of a sharded layout on a second goroutine.
+// consumeDeliveries receives and decompresses the chunks on a second goroutine. It returns nil once storage is no longer
+// paced.
 func (d *Store) consumeDeliveries() error {
 	reader := d.config.Feed.NewStorageReader(d.applied.GetValue())
 	defer reader.Close()
@@ -41,7 +62,7 @@ func (d *Store) consumeDeliveries() error {
 	defer cancel()
 	task.Go(func() {
 		defer close(chunks)
-		for {
+		for IsPaced(d.config.Cluster.GetView()) {
 			var delivery feed.Delivery
 			if delivery, readErr = reader.ReadDelivery(ctx, d.copies.Load().applied); readErr != nil {
 				return
