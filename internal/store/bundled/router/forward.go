@@ -17,9 +17,13 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// maxSharedKeys is the largest call that shares a frame. The peer serves a frame in order, so a
-// larger one would delay the others.
-const maxSharedKeys = 256
+const (
+	// maxSharedKeys is the largest call that shares a frame. The peer serves a frame in order, so a
+	// larger one would delay the others.
+	maxSharedKeys = 256
+	// keysPerScan is the weight of a scan whose result is small.
+	keysPerScan = 16
+)
 
 // forwarder sends the calls for one peer.
 type forwarder struct {
@@ -43,9 +47,11 @@ func (call *partCall) canShareFrame() bool {
 	keyCount := 0
 	for _, part := range call.parts {
 		request := part.request
-		keyCount += len(request.Keys)
-		if request.Scan != nil || (request.Version == nil && !part.isEarly) || len(request.OutcomeIds) > 0 ||
-			request.MaxBytes > lane.MaxSmallBytes {
+		if keyCount += len(request.Keys); request.Scan != nil {
+			keyCount += keysPerScan
+		}
+		if (request.Scan != nil && (!part.isEarly || !store.CanDeferMiss(request))) || len(request.OutcomeIds) > 0 ||
+			(request.Version == nil && !part.isEarly) || request.MaxBytes > lane.MaxSmallBytes {
 			return false
 		}
 	}
