@@ -142,7 +142,7 @@ func (r *Recorder) observeRefusal(record txn.Record) {
 
 // Run starts the periods, and updates the hot keys and the metrics, until ctx ends.
 func (r *Recorder) Run(ctx context.Context) {
-	for wakeup.Sleep(ctx, timing.HeartbeatInterval) {
+	for wakeup.SleepUntilTick(ctx, timing.HeartbeatInterval) {
 		r.stages.advancePeriod()
 		// Only this goroutine changes currentStart.
 		if time.Since(r.currentStart) >= period {

@@ -45,7 +45,7 @@ func GovernProcs(ctx context.Context) {
 	governor := procsGovernor{maxProcs: runtime.GOMAXPROCS(0)}
 	lastTime := time.Now()
 	lastCPUTime, isSupported := getCPUTime()
-	for isSupported && os.Getenv("GOMAXPROCS") == "" && wakeup.Sleep(ctx, usageInterval) {
+	for isSupported && os.Getenv("GOMAXPROCS") == "" && wakeup.SleepUntilTick(ctx, usageInterval) {
 		now := time.Now()
 		cpuTime, _ := getCPUTime()
 		runtime.GOMAXPROCS(governor.observe(float64(cpuTime-lastCPUTime) / float64(now.Sub(lastTime))))

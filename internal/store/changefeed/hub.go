@@ -17,6 +17,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -79,7 +80,8 @@ func NewHub(history store.History) *Hub {
 
 // Run sends progress marks until ctx ends, and then stops the cursors.
 func (h *Hub) Run(ctx context.Context) {
-	for tick := uint64(0); wakeup.Sleep(ctx, txn.ProgressInterval/progressGroups); tick++ {
+	interval := txn.ProgressInterval / progressGroups
+	for tick := uint64(0); wakeup.SleepUntilTick(ctx, interval); tick++ {
 		group := tick % progressGroups
 		h.mutex.Lock()
 		for w := range h.groups[group] {
@@ -94,6 +96,9 @@ func (h *Hub) Run(ctx context.Context) {
 				}
 			}
 			h.assignWaiting()
+		}
+		if interval = txn.ProgressInterval / progressGroups; len(h.cursors) == 0 && len(h.waiting) == 0 {
+			interval = timing.HeartbeatInterval
 		}
 		h.unlockAndSend()
 	}
