@@ -2256,8 +2256,10 @@ func (x *ShardUsage) GetLoadSplitKey() []byte {
 type Usage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order.
-	Shards        []*ShardUsage `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
-	OutcomeBytes  uint64        `protobuf:"varint,2,opt,name=outcome_bytes,json=outcomeBytes,proto3" json:"outcome_bytes,omitempty"`
+	Shards       []*ShardUsage `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	OutcomeBytes uint64        `protobuf:"varint,2,opt,name=outcome_bytes,json=outcomeBytes,proto3" json:"outcome_bytes,omitempty"`
+	// The sizes lack rows that a running checkpoint will add. Set only while a process is balancing.
+	IsPreliminary bool `protobuf:"varint,20,opt,name=is_preliminary,json=isPreliminary,proto3" json:"is_preliminary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2304,6 +2306,13 @@ func (x *Usage) GetOutcomeBytes() uint64 {
 		return x.OutcomeBytes
 	}
 	return 0
+}
+
+func (x *Usage) GetIsPreliminary() bool {
+	if x != nil {
+		return x.IsPreliminary
+	}
+	return false
 }
 
 type ProposeRequest struct {
@@ -3529,10 +3538,11 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"write_load\x18\x04 \x01(\x04R\twriteLoad\x12!\n" +
 	"\fis_appending\x18\x05 \x01(\bR\visAppending\x12$\n" +
 	"\x0esize_split_key\x18\x06 \x01(\fR\fsizeSplitKey\x12$\n" +
-	"\x0eload_split_key\x18\a \x01(\fR\floadSplitKey\"b\n" +
+	"\x0eload_split_key\x18\a \x01(\fR\floadSplitKey\"\x89\x01\n" +
 	"\x05Usage\x124\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1c.seqkv.cluster.v1.ShardUsageR\x06shards\x12#\n" +
-	"\routcome_bytes\x18\x02 \x01(\x04R\foutcomeBytes\"`\n" +
+	"\routcome_bytes\x18\x02 \x01(\x04R\foutcomeBytes\x12%\n" +
+	"\x0eis_preliminary\x18\x14 \x01(\bR\risPreliminary\"`\n" +
 	"\x0eProposeRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x18\n" +

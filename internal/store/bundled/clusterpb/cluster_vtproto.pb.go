@@ -681,6 +681,7 @@ func (m *Usage) CloneVT() *Usage {
 	}
 	r := new(Usage)
 	r.OutcomeBytes = m.OutcomeBytes
+	r.IsPreliminary = m.IsPreliminary
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardUsage, len(rhs))
 		for k, v := range rhs {
@@ -2186,6 +2187,9 @@ func (this *Usage) EqualVT(that *Usage) bool {
 		}
 	}
 	if this.OutcomeBytes != that.OutcomeBytes {
+		return false
+	}
+	if this.IsPreliminary != that.IsPreliminary {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4817,6 +4821,18 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPreliminary {
+		i--
+		if m.IsPreliminary {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.OutcomeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeBytes))
 		i--
@@ -6635,6 +6651,9 @@ func (m *Usage) SizeVT() (n int) {
 	}
 	if m.OutcomeBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutcomeBytes))
+	}
+	if m.IsPreliminary {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11985,6 +12004,26 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPreliminary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPreliminary = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19214,6 +19253,26 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPreliminary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPreliminary = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
