@@ -32,7 +32,7 @@ func newSizedEntry(valueBytes int) txn.Entry {
 	return txn.EncodeEntry(&txn.Transaction{ID: txn.NewID(1e15), Mutations: []txn.Mutation{put}}, 1)
 }
 
-// sharedLog commits the records of several enqueuers in order, over one link of 20 MB/s.
+// sharedLog commits the records of several enqueuers in order, over one link of 20 MB/s before compression.
 type sharedLog struct {
 	enqueuers []*Enqueuer
 	queue     []*proposal
@@ -55,7 +55,7 @@ func (l *sharedLog) commitOldestRecord() {
 		e.proposer.mutex.Unlock()
 	}
 	oldest := l.queue[0]
-	time.Sleep(time.Duration(len(oldest.data)) * time.Second / 20e6)
+	time.Sleep(time.Duration(oldest.data.getExpandedBytes()) * time.Second / 20e6)
 	l.sources[oldest].proposer.complete(oldest, 0, nil, nil)
 	delete(l.sources, oldest)
 	l.queue = l.queue[1:]
