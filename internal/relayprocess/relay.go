@@ -3,6 +3,7 @@ package relayprocess
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"sync"
@@ -87,6 +88,10 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) error {
 func (r *Relay) waitForSupport(ctx context.Context) bool {
 	if err := store.CheckHostRelays(r.stores.GetView()); err != nil {
 		slog.Info("the relay is idle, and nodes use the stores", "cause", err)
+		if errors.Is(err, store.ErrGatewaysAreRelays) {
+			// Each heartbeat would cost a query.
+			r.stores.Close()
+		}
 	}
 	for store.CheckHostRelays(r.stores.GetView()) != nil {
 		if !wakeup.Sleep(ctx, timing.MaintenanceInterval) {

@@ -21,8 +21,12 @@ var (
 )
 
 // prefersRelay is false while the node is the holder or the standby, which can continue the expiry clock only with
-// the time of a store process.
-func (c *Client) prefersRelay() bool { return c.config.RelayAddress != "" && c.logCount.Load() == 0 }
+// the time of a store process. It is also false in a cluster that has no relays on hosts.
+func (c *Client) prefersRelay() bool {
+	view := c.GetView()
+	return c.config.RelayAddress != "" && c.logCount.Load() == 0 &&
+		(view.State == nil || store.CheckHostRelays(view) == nil)
+}
 
 // listRelays returns the addresses for the primary link, starting with the preferred one.
 func (c *Client) listRelays() []string {
@@ -44,9 +48,8 @@ func (c *Client) getPrimaryStore() string {
 	return c.listAddresses()[0]
 }
 
-// logRelayFailure is silent in a cluster that has no relays on hosts.
 func (c *Client) logRelayFailure(err error) {
-	if c.ctx.Err() == nil && store.CheckHostRelays(c.GetView()) == nil {
+	if c.ctx.Err() == nil {
 		relayFailureLog.Do(func() {
 			slog.Warn("using a store, because the relay cannot serve", "relay", c.config.RelayAddress, "error", err)
 		})
