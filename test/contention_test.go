@@ -4,11 +4,11 @@ package test
 
 import (
 	"context"
-	"fmt"
-	"math/rand/v2"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,62 +17,88 @@ import (
 	"github.com/seqkv/seqkv/test/workload"
 )
 
-// rewriteKeys reads and rewrites keys with a new ID for each attempt, as any caller of the network
-// API does. It returns the number of attempts, or 0 if maxAttemptCount were not enough.
-func rewriteKeys(ctx context.Context, client *workload.Client, keys []string, maxAttemptCount int) int {
-	for attemptCount := 1; attemptCount <= maxAttemptCount; attemptCount++ {
-		snapshot := client.Read(ctx, keys, nil).Snapshot
-		if snapshot == nil {
-			continue
-		}
-		id, transaction := client.DB.NewID().String(), &history.Transaction{
-			ReadVersion: &snapshot.Version, ReadKeys: keys,
-		}
-		for _, key := range keys {
-			transaction.Mutations = append(transaction.Mutations, newPut(key, id).Mutations...)
-		}
-		if outcome := client.Commit(ctx, id, transaction).Outcome; outcome != nil &&
-			outcome.Status == history.Committed {
-			return attemptCount
-		}
-	}
-	return 0
+// hotKeyLoad has more callers on one key than its queue takes. They retry conflicts and refusals at once.
+type hotKeyLoad struct {
+	commitCount, refusalCount atomic.Int64
+	stop                      func()
 }
 
-// Workers rewrite single keys without a pause, so that a transaction over all of them loses every
-// race. The checker verifies the history with deferred entries and withheld verdicts, across a
-// failover. The sequencer's simulation checks the exact number of attempts.
-func TestTransactionOverPopularKeysDoesNotStarve(t *testing.T) {
-	const workerCount, maxAttemptCount = 16, 20
-	cluster := startCluster(t, harness.Options{})
-	keys := make([]string, 100)
-	for index := range keys {
-		keys[index] = fmt.Sprintf("popular/%03d", index)
-	}
-	var workers sync.WaitGroup
+func startHotKeyLoad(t *testing.T, clients []*workload.Client) *hotKeyLoad {
+	const callerCount, functionDuration, key = 400, 20 * time.Millisecond, "hot"
+	load := &hotKeyLoad{}
+	var callers sync.WaitGroup
 	var isStopped atomic.Bool
-	stop := func() { isStopped.Store(true); workers.Wait() }
-	defer stop()
-	for index := range workerCount {
-		workers.Go(func() {
-			for !isStopped.Load() {
-				key := keys[rand.IntN(len(keys))]
-				rewriteKeys(t.Context(), cluster.Clients[index%len(cluster.Clients)], []string{key}, maxAttemptCount)
+	for index := range callerCount {
+		callers.Go(func() {
+			for client := clients[index%len(clients)]; !isStopped.Load(); {
+				snapshot := client.Read(t.Context(), []string{key}, nil).Snapshot
+				if time.Sleep(functionDuration); snapshot == nil {
+					time.Sleep(10 * functionDuration)
+					continue
+				}
+				id := client.DB.NewID().String()
+				transaction := newPut(key, id)
+				transaction.ReadVersion, transaction.ReadKeys = &snapshot.Version, []string{key}
+				switch commit := client.Commit(t.Context(), id, transaction); {
+				case commit.Error == history.ErrorRefused:
+					load.refusalCount.Add(1)
+				case commit.Outcome != nil && commit.Outcome.Status == history.Committed:
+					load.commitCount.Add(1)
+				}
 			}
 		})
 	}
-	runWideTransactions := func() {
-		for index := range 20 {
-			attemptCount := rewriteKeys(t.Context(), cluster.Clients[index%len(cluster.Clients)], keys, maxAttemptCount)
-			require.Positive(t, attemptCount, "no commit in %d attempts", maxAttemptCount)
-		}
+	load.stop = func() {
+		isStopped.Store(true)
+		callers.Wait()
 	}
-	runWideTransactions()
-	status := getStatus(t, cluster)
-	require.Positive(t, getMetric(t, status.sequencer, `seqkv_sequencer_reservation_events_total\{event="deferred"\}`))
-	status.sequencer.Kill()
-	waitForEpochAfter(t, cluster, status.epoch)
-	runWideTransactions()
-	stop()
+	t.Cleanup(load.stop)
+	return load
+}
+
+// waitForGrowth waits until each of counts has grown by 20.
+func waitForGrowth(t *testing.T, counts ...*atomic.Int64) {
+	for _, count := range counts {
+		expected := count.Load() + 20
+		require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+			if count.Load() < expected {
+				return errors.New("the hot key has too few commits or refusals")
+			}
+			return nil
+		}))
+	}
+}
+
+// The checker requires that a refused request never gets an outcome of its own.
+func TestRefusalsForAHotKeyStayTrueThroughFailovers(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	load := startHotKeyLoad(t, cluster.Clients)
+	for range 2 {
+		waitForGrowth(t, &load.refusalCount, &load.commitCount)
+		getStatus(t, cluster).sequencer.Kill()
+		require.NoError(t, cluster.WaitForRecovery(t.Context()))
+	}
+	waitForGrowth(t, &load.refusalCount, &load.commitCount)
+	load.stop()
 	checkHistory(t, cluster, withFaults)
+}
+
+// Nodes of the previous release do not know a refusal by the sequencer, so it begins with the finalization.
+func TestHotKeyCommitsThroughRollingUpgrade(t *testing.T) {
+	t.Parallel()
+	c := startMixedCluster(t)
+	c.swapBinary(c.newBinary, c.Stores...)
+	load := startHotKeyLoad(t, c.Clients)
+	for range 5 {
+		waitForGrowth(t, &load.commitCount)
+	}
+	c.swapBinary(c.newBinary, c.Nodes...)
+	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
+		_, err := c.finalize()
+		return err
+	}))
+	waitForGrowth(t, &load.refusalCount, &load.commitCount)
+	load.stop()
+	checkHistory(t, c.Cluster, withFaults)
 }

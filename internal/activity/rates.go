@@ -43,6 +43,8 @@ type sampleSum struct {
 	accessCount, valueBytes float64
 }
 
+func (s sampleSum) getCount() uint64 { return uint64(math.Round(s.accessCount)) }
+
 // nameFunc appends the rows of a report that key counts for. The requested prefix has prefixBytes.
 type nameFunc func(names []string, key string, prefixBytes int) []string
 
@@ -146,20 +148,20 @@ func (t rateTable) selectBusiest(limit int) (rows []*seqkvv1.Top_Usage) {
 	return rows
 }
 
-func selectHotKeys(conflicts map[string]sampleSum) (hotKeys []*pb.SequencerStatus_HotKey) {
-	for _, key := range rankNames(conflicts, maxHotKeys, func(sum sampleSum) float64 { return sum.accessCount }) {
-		count := uint64(math.Round(conflicts[key].accessCount))
-		hotKeys = append(hotKeys, &pb.SequencerStatus_HotKey{Key: []byte(key), ConflictCount: count})
-	}
-	return hotKeys
-}
-
-// MergeHotKeys adds up the concatenated results of Recorder.GetHotKeys, and returns the keys with the most conflicts.
-func MergeHotKeys(hotKeys []*pb.SequencerStatus_HotKey) []*pb.SequencerStatus_HotKey {
-	conflicts := map[string]sampleSum{}
+// MergeHotKeys adds up the concatenated results of Recorder.GetHotKeys, and returns the keys with the most conflicts
+// and refusals.
+func MergeHotKeys(hotKeys []*pb.SequencerStatus_HotKey) (merged []*pb.SequencerStatus_HotKey) {
+	sums := map[string]*pb.SequencerStatus_HotKey{}
 	for _, hotKey := range hotKeys {
-		key := string(hotKey.Key)
-		conflicts[key] = sampleSum{accessCount: conflicts[key].accessCount + float64(hotKey.ConflictCount)}
+		sum := sums[string(hotKey.Key)]
+		sums[string(hotKey.Key)] = &pb.SequencerStatus_HotKey{
+			Key: hotKey.Key, ConflictCount: sum.GetConflictCount() + hotKey.ConflictCount,
+			RefusalCount: sum.GetRefusalCount() + hotKey.RefusalCount,
+		}
 	}
-	return selectHotKeys(conflicts)
+	getLossCount := func(sum *pb.SequencerStatus_HotKey) float64 { return float64(sum.ConflictCount + sum.RefusalCount) }
+	for _, key := range rankNames(sums, maxHotKeys, getLossCount) {
+		merged = append(merged, sums[key])
+	}
+	return merged
 }

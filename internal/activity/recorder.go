@@ -149,9 +149,19 @@ func (r *Recorder) Run(ctx context.Context) {
 			r.startPeriod()
 		}
 		if r.hasConflictChanges.Swap(false) {
-			r.hotKeys.Store(new(selectHotKeys(sumSamples(r.conflicts.copySamples(), "", appendKey))))
+			r.hotKeys.Store(new(r.computeHotKeys()))
 		}
 	}
+}
+
+func (r *Recorder) computeHotKeys() (hotKeys []*pb.SequencerStatus_HotKey) {
+	for key, sum := range sumSamples(r.conflicts.copySamples(), "", appendKey) {
+		hotKeys = append(hotKeys, &pb.SequencerStatus_HotKey{Key: []byte(key), ConflictCount: sum.getCount()})
+	}
+	for key, sum := range sumSamples(r.refusals.copySamples(), "", appendKey) {
+		hotKeys = append(hotKeys, &pb.SequencerStatus_HotKey{Key: []byte(key), RefusalCount: sum.getCount()})
+	}
+	return MergeHotKeys(hotKeys)
 }
 
 func (r *Recorder) startPeriod() {
@@ -189,7 +199,8 @@ func (r *Recorder) computeRates(prefix string, appendNames nameFunc) rateTable {
 	return table
 }
 
-// GetHotKeys returns the keys with the most conflicts, which the caller must not modify. It does not block.
+// GetHotKeys returns the keys with the most conflicts and refusals, which the caller must not modify. It does not
+// block.
 func (r *Recorder) GetHotKeys() []*pb.SequencerStatus_HotKey { return *r.hotKeys.Load() }
 
 // NewReport returns this process's part of the activity under prefix, with MaxLimit rows per measure.

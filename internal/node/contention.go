@@ -80,7 +80,7 @@ func (c *closedKeys) findRefusal(transaction *txn.Transaction) *txn.Error {
 // CheckContention returns txn.ErrOverloaded if the sequencer has recently refused a transaction for a key that
 // transaction reads and writes. transaction must be a first attempt, because a retry has a position in that key's queue.
 func (n *Node) CheckContention(ctx context.Context, transaction *txn.Transaction) error {
-	if err := n.waiters.closedKeys.findRefusal(transaction); err != nil {
+	if err := n.closedKeys.findRefusal(transaction); err != nil {
 		return delayRefusal(ctx, err.WithID(transaction.ID), time.Now())
 	}
 	return nil
@@ -92,7 +92,7 @@ func (n *Node) reportRefusal(
 ) error {
 	err := refusal.NewError()
 	if !refusal.IsRange && isQueuedAsWriter(transaction, refusal.Key) {
-		n.waiters.closedKeys.add(refusal, err, time.Now())
+		n.closedKeys.add(refusal, err, time.Now())
 	}
 	return delayRefusal(ctx, err.WithID(transaction.ID), start)
 }

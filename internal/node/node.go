@@ -49,8 +49,10 @@ type Node struct {
 	candidacy *candidacy
 	waiters   waiterTable
 	lookups   lookupQueue
-	limiter   *flow.Limiter
-	top       *activity.Fetcher
+	// closedKeys spares the sequencer the first attempts that it would refuse.
+	closedKeys closedKeys
+	limiter    *flow.Limiter
+	top        *activity.Fetcher
 	// commitLatency is the time from an enqueue to its verdict.
 	commitLatency   client.Estimator
 	fallbackResends *rate.Limiter

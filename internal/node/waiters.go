@@ -50,8 +50,6 @@ var idleWaiters = sync.Pool{New: func() any {
 type waiterTable struct {
 	mutex sync.Mutex
 	byID  map[txn.ID]*waiter
-
-	closedKeys closedKeys
 }
 
 func (t *waiterTable) add(id txn.ID, hash txn.Hash) *waiter {

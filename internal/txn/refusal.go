@@ -44,6 +44,9 @@ func (r Record) DecodeRefusal() (*Refusal, error) {
 	return refusal, nil
 }
 
+// maxNamedKeyBytes truncates the key in a message, which must fit the metadata of a gRPC response.
+const maxNamedKeyBytes = 256
+
 // NewError returns the ErrOverloaded that reports r to a caller.
 func (r *Refusal) NewError() *Error {
 	subject := "key"
@@ -52,6 +55,6 @@ func (r *Refusal) NewError() *Error {
 	}
 	err := *ErrOverloaded
 	err.Message = fmt.Sprintf("admission is limited by contention on %s %q: its queue of retries is full; "+
-		"the request has no effect", subject, r.Key)
+		"the request has no effect", subject, r.Key[:min(len(r.Key), maxNamedKeyBytes)])
 	return &err
 }

@@ -2,6 +2,7 @@ package convert
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
@@ -44,7 +45,9 @@ func EncodeStatus(store *pb.StoreStatus, sequencer *pb.SequencerStatus) *seqkvv1
 		HotKeys: mapSlice(
 			sequencer.GetHotKeys(),
 			func(hotKey *pb.SequencerStatus_HotKey) *seqkvv1.ClusterStatus_HotKey {
-				return &seqkvv1.ClusterStatus_HotKey{Key: hotKey.Key, ConflictCount: hotKey.ConflictCount}
+				return &seqkvv1.ClusterStatus_HotKey{
+					Key: hotKey.Key, ConflictCount: hotKey.ConflictCount, RefusalCount: hotKey.RefusalCount,
+				}
 			},
 		),
 	}
@@ -57,6 +60,11 @@ func EncodeStatus(store *pb.StoreStatus, sequencer *pb.SequencerStatus) *seqkvv1
 		status.Warnings = append(status.Warnings, fmt.Sprintf(
 			"the expiry clock is %d s behind cluster time, so keys outlast their expire_time; "+
 				"if the wall clocks of the stores are right, run 'seqkv clock advance'", lag/1e6))
+	}
+	// A warning names no key, because a token may not be allowed to see it.
+	if slices.ContainsFunc(status.HotKeys, func(key *seqkvv1.ClusterStatus_HotKey) bool { return key.RefusalCount > 0 }) {
+		status.Warnings = append(status.Warnings, "admission was limited by contention in the last 30 s: a key gets "+
+			"more read-modify-write transactions than it can commit; 'seqkv top' names it; use an add or a script")
 	}
 	for _, version := range status.NodeVersions {
 		status.NodeCount += version.NodeCount

@@ -14,26 +14,27 @@ import (
 // See journal/contention.md.
 
 const (
-	// racerCount is the number of waiters at the head of a queue that race after maxWait.
-	racerCount = 64
-	// MaxQueuedWait limits the time for which the verdict of any other waiter is withheld. Its attempt then loses, and
-	// it keeps its position. Clients turn to another endpoint after 500 ms without an answer.
+	// longLength is the number of waiters from which a queue is long. The races of that many would cost more CPU than
+	// they gain.
+	longLength = 32
+	// MaxQueuedWait replaces maxWait in a long queue. A waiter that reaches it races, and keeps its position if it loses.
+	// Clients turn to another endpoint after 500 ms without an answer.
 	MaxQueuedWait = 400 * time.Millisecond
-	// maxTimeoutCount is the number of consecutive unused turns after which all first-time losers leave a queue.
+	// maxTimeoutCount is the number of consecutive unused turns after which the first-time losers leave a long queue.
 	maxTimeoutCount = 3
 
-	// A key becomes overloaded when its queue has burstLength waiters that need burstDelay, or when the transaction at
-	// its head has waited that long. So a burst, such as the backlog of a failover, is not refused.
-	burstLength = 256
-	burstDelay  = txn.RefusalDelay
-	// The queue of an overloaded key is full with minFullLength waiters that need fullDelay. That is below MaxQueuedWait,
+	// A key becomes overloaded when its queue has burstLength waiters that need burstDelay, or minOverloadLength behind a
+	// transaction that has waited that long. So a burst, such as the backlog of a failover, is not refused.
+	burstLength       = 256
+	minOverloadLength = 64
+	burstDelay        = txn.RefusalDelay
+	// The queue of an overloaded key is full with longLength waiters that need fullDelay. That is below MaxQueuedWait,
 	// so that a transaction commits on its second attempt.
-	minFullLength = 64
-	fullDelay     = 300 * time.Millisecond
-	// maxClosure limits the time for which a key is closed after its queue was last full.
-	maxClosure = time.Second
-	// maxOverloadedKeys limits Table.closures.
-	maxOverloadedKeys = 1024
+	fullDelay = 300 * time.Millisecond
+	// From maxLongWaiters in all long queues, each of them is overloaded, so that other keys still get reservations.
+	maxLongWaiters = maxCount / 2
+	// maxLongQueues limits Table.longQueues.
+	maxLongQueues = 1024
 )
 
 // waiterClass selects one of the two limits of a queue, so that the writers of a key cannot keep out the transactions
@@ -65,13 +66,19 @@ func hashRange(keyRange txn.Range) uint64 { return maphash.Bytes(rangeSeed, keyR
 type queueState struct {
 	// queueLengths counts the losers that wait for this reservation while it is active.
 	queueLengths [classCount]int32
-	// position is the number of losers ahead of this one when it began to wait for its blocker.
-	position int32
-	class    waiterClass
+	// isInLongQueue says that this loser waits for up to MaxQueuedWait.
+	isInLongQueue bool
+	class         waiterClass
 	// timeoutCount is the number of consecutive blockers whose retry did not arrive.
 	timeoutCount uint8
 	// isYielding says that this entry is deferred until its blocker ends, even if that is not exclusive.
 	isYielding bool
+}
+
+// longQueue is the state of a key whose queue was recently long or full.
+type longQueue struct {
+	// expireTime is when the key is forgotten. It is closed until openTime, and overloaded until overloadEnd.
+	expireTime, openTime, overloadEnd time.Duration
 }
 
 // joinQueue counts r as a waiter of r.blocker, which writes the read of r with readHash. It closes that key if the
@@ -80,81 +87,90 @@ func (t *Table) joinQueue(r *Reservation, readHash uint64, now time.Duration) {
 	lengths := &r.blocker.queueLengths
 	writesKey := slices.ContainsFunc(r.writes, func(w write) bool { return w.hash == readHash })
 	r.class = getWaiterClass(writesKey, len(r.readHashes)+len(r.readRanges))
-	r.position = lengths[classWriter] + lengths[classOther]
 	lengths[r.class]++
-	if r.position < racerCount {
-		r.deadline = min(r.deadline, now+maxWait)
-	} else {
-		t.longQueueDeadline = now + MaxQueuedWait
+	key, length, totalLength := queueKey{readHash, r.class}, lengths[r.class], lengths[classWriter]+lengths[classOther]
+	queue := t.longQueues[key]
+	if queue == nil && totalLength >= longLength {
+		queue = t.addLongQueue(key)
 	}
-	length, turn := lengths[r.class], t.attemptDurations.mean
-	delay := time.Duration(r.position) * turn
-	if length < minFullLength || delay < fullDelay {
+	if queue == nil {
 		return
 	}
-	key := queueKey{hash: readHash, class: r.class}
-	openTime, isKnown := t.closures[key]
-	isOverloaded := isKnown && now < openTime+burstDelay
-	if isOverloaded || length >= burstLength && delay >= burstDelay || now-r.blocker.createTime >= burstDelay {
+	if !r.isInLongQueue {
+		r.isInLongQueue, r.deadline = true, r.deadline+MaxQueuedWait-maxWait
+		t.longWaiterCount++
+	}
+	if totalLength >= longLength {
+		queue.expireTime = max(queue.expireTime, now+MaxQueuedWait)
+	}
+	turn := t.attemptDurations.mean
+	delay := time.Duration(totalLength) * turn
+	isOverloaded := now < queue.overloadEnd || t.longWaiterCount >= maxLongWaiters ||
+		length >= burstLength && delay >= burstDelay ||
+		length >= minOverloadLength && now-r.blocker.createTime >= burstDelay
+	if isOverloaded && length >= longLength && delay >= fullDelay {
 		// Half of a full queue remains when the key opens.
-		t.closeKey(key, now, min(max(minFullLength*turn, fullDelay)/2, maxClosure))
+		queue.openTime = now + max(longLength*turn, fullDelay)/2
+		queue.overloadEnd = queue.openTime + burstDelay
+		queue.expireTime = queue.overloadEnd
 	}
 }
 
-func (t *Table) closeKey(key queueKey, now, duration time.Duration) {
-	if t.closures == nil {
-		t.closures = map[queueKey]time.Duration{}
+// addLongQueue returns nil at maxLongQueues.
+func (t *Table) addLongQueue(key queueKey) *longQueue {
+	if t.longQueues == nil {
+		t.longQueues = map[queueKey]*longQueue{}
 	}
-	if _, isKnown := t.closures[key]; isKnown || len(t.closures) < maxOverloadedKeys {
-		t.closures[key] = now + duration
+	if len(t.longQueues) < maxLongQueues {
+		t.longQueues[key] = &longQueue{}
+	}
+	return t.longQueues[key]
+}
+
+func (t *Table) removeExpiredQueues(now time.Duration) {
+	if len(t.longQueues) > 0 && now >= t.nextQueueSweep {
+		maps.DeleteFunc(t.longQueues, func(_ queueKey, queue *longQueue) bool { return now >= queue.expireTime })
+		t.nextQueueSweep = now + maxWait
 	}
 }
 
-// forgetClosures drops the keys that are no longer overloaded.
-func (t *Table) forgetClosures(now time.Duration) {
-	if len(t.closures) > 0 && now >= t.nextClosureSweep {
-		maps.DeleteFunc(t.closures, func(_ queueKey, openTime time.Duration) bool { return now >= openTime+burstDelay })
-		t.nextClosureSweep = now + maxWait
+// getClosure returns the time for which key stays closed, which is not positive if it is open.
+func (t *Table) getClosure(key queueKey, now time.Duration) time.Duration {
+	if queue := t.longQueues[key]; queue != nil {
+		return queue.openTime - now
 	}
-}
-
-// findClosedKey returns the index of a read key of attempt that is closed to it, or -1.
-func (t *Table) findClosedKey(attempt *Attempt, now time.Duration) (index int, openTime time.Duration) {
-	readCount := len(attempt.ReadHashes) + len(attempt.Transaction.ReadRanges)
-	for index, hash := range truncate(attempt.ReadHashes) {
-		writesKey := readCount < LargeReadCount && slices.Contains(truncate(attempt.MutationHashes), hash)
-		if openTime := t.closures[queueKey{hash, getWaiterClass(writesKey, readCount)}]; now < openTime {
-			return index, openTime
-		}
-	}
-	return -1, 0
+	return 0
 }
 
 // FindRefusal reports whether attempt, which has conflicted with a write, is to be refused. r is the result of Find.
 func (t *Table) FindRefusal(r *Reservation, attempt *Attempt, now time.Duration) (txn.Refusal, bool) {
-	if len(t.closures) == 0 || r != nil && r.lossCount > 0 || t.hasLateRetry(attempt, now) {
+	if len(t.longQueues) == 0 || r != nil && r.lossCount > 0 || t.hasLateRetry(attempt, now) {
 		return txn.Refusal{}, false
 	}
-	if index, openTime := t.findClosedKey(attempt, now); index >= 0 {
-		return txn.Refusal{Key: attempt.Transaction.ReadKeys[index], Duration: openTime - now}, true
+	readCount := len(attempt.ReadHashes) + len(attempt.Transaction.ReadRanges)
+	for index, hash := range truncate(attempt.ReadHashes) {
+		writesKey := readCount < LargeReadCount && slices.Contains(truncate(attempt.MutationHashes), hash)
+		if closure := t.getClosure(queueKey{hash, getWaiterClass(writesKey, readCount)}, now); closure > 0 {
+			return txn.Refusal{Key: attempt.Transaction.ReadKeys[index], Duration: closure}, true
+		}
 	}
 	for _, keyRange := range truncate(attempt.Transaction.ReadRanges) {
-		if openTime := t.closures[queueKey{hashRange(keyRange), classOther}]; now < openTime {
-			return txn.Refusal{Key: keyRange.Start, IsRange: true, Duration: openTime - now}, true
+		if closure := t.getClosure(queueKey{hashRange(keyRange), classOther}, now); closure > 0 {
+			return txn.Refusal{Key: keyRange.Start, IsRange: true, Duration: closure}, true
 		}
 	}
 	return txn.Refusal{}, false
 }
 
 // findQueueHead returns the active reservation that attempt, a first attempt that would commit, must not overtake, or
-// nil. That one has a long queue, and has lost its previous turn. Otherwise frequent arrivals would win every race.
+// nil. That one has a long queue and has lost a turn. Frequent arrivals would otherwise win every race.
 func (t *Table) findQueueHead(attempt *Attempt, now time.Duration) *Reservation {
-	if now >= t.longQueueDeadline || len(attempt.ReadHashes) >= LargeReadCount {
+	if len(t.longQueues) == 0 || len(attempt.ReadHashes) >= LargeReadCount {
 		return nil
 	}
 	s := search{order: noOrder}
 	head, hash := s.findHashes(&t.activeWrites.byHash, attempt.ReadHashes)
-	if head == nil || head.lostTurnCount == 0 || head.queueLengths[classWriter] < racerCount ||
+	if head == nil || !head.hasLostTurn || t.longQueues[queueKey{hash, classWriter}] == nil ||
 		!slices.Contains(attempt.MutationHashes, hash) {
 		return nil
 	}

@@ -32,7 +32,7 @@ const (
 	// MaxDelay limits the time for which a reservation is active, and the time after its first deferral
 	// in which an entry can be deferred again. A long reservation has other limits.
 	MaxDelay = 250 * time.Millisecond
-	// maxWait limits the time for which a conflict verdict is withheld at the head of a queue, and maxExclusiveAge the
+	// maxWait limits the time for which a conflict verdict is withheld in a short queue, and maxExclusiveAge the
 	// age at which losses alone make a reservation exclusive. Longer times suggest that retries exceed the commit rate of
 	// a key. They then race, which commits more of them, because a race waits for no verdict.
 	maxWait         = 100 * time.Millisecond
@@ -103,8 +103,9 @@ type Reservation struct {
 	attemptDuration time.Duration
 	// maxAttemptDuration is the longest of those.
 	maxAttemptDuration time.Duration
-	// lostTurnCount is the part of lossCount in which the reservation was active.
-	lossCount, lostTurnCount int
+	lossCount          int
+	// hasLostTurn says that a retry has lost while the reservation was active.
+	hasLostTurn bool
 	// bypassCount counts the younger entries that committed a write of which this was the oldest reader. It restarts
 	// at an older reservation, which may leave deferred entries that would defeat an exclusive attempt.
 	bypassCount int
@@ -138,12 +139,11 @@ type Table struct {
 	long                                 longReservation
 	// lateRetries is allocated at its first use.
 	lateRetries *[lateRetrySlots]lateRetry
-	// closures has the overloaded keys, each with the time until which it is closed.
-	closures         map[queueKey]time.Duration
-	nextClosureSweep time.Duration
-	// longQueueDeadline is the time until which a queue may have more than racerCount waiters.
-	longQueueDeadline time.Duration
-	delayed           delayedVerdicts
+	// longQueues is allocated at its first use.
+	longQueues      map[queueKey]*longQueue
+	nextQueueSweep  time.Duration
+	longWaiterCount int
+	delayed         delayedVerdicts
 	// released has verdicts for the current batch.
 	released    []store.Verdict
 	loadedNodes []*hashNode
@@ -250,9 +250,7 @@ func findRetried(x *hashIndex, attempt *Attempt) (found *Reservation) {
 func (t *Table) AddLoss(r *Reservation, attempt *Attempt, verdict store.Verdict, now time.Duration) bool {
 	slow, attemptDuration := t.countSlowLoss(r, attempt, now)
 	if r != nil {
-		if r.state == stateActive {
-			r.lostTurnCount++
-		}
+		r.hasLostTurn = r.hasLostTurn || r.state == stateActive
 		// A transaction that outlasts every reservation, or loses its exclusive attempt as the oldest reader, may never
 		// commit, and must not stay ahead of the others.
 		if attemptDuration >= MaxDelay || r.order == longOrder || r.isExclusive && r.bypassCount >= maxBypassCount {
@@ -360,7 +358,7 @@ func (t *Table) withhold(r *Reservation, attempt *Attempt, verdict store.Verdict
 		r = t.addReservation(now)
 	}
 	r.unlinkSignatures()
-	t.setState(r, stateWaiting, now+MaxQueuedWait)
+	t.setState(r, stateWaiting, now+maxWait)
 	r.queueState = queueState{}
 	t.size -= r.size
 	r.copyFootprint(attempt)
@@ -410,6 +408,10 @@ func (t *Table) setState(r *Reservation, next state, deadline time.Duration) {
 	if r.state == stateActive {
 		t.deactivate(r)
 	}
+	if r.isInLongQueue {
+		r.isInLongQueue = false
+		t.longWaiterCount--
+	}
 	r.state, r.deadline, t.timers[r.index] = next, deadline, timer{time: deadline}
 	if next == stateWaiting {
 		t.timers[r.index] = timer{isWaiting: true}
@@ -450,7 +452,7 @@ func (t *Table) FinishBatch(verdicts []store.Verdict, version uint64, now time.D
 	verdicts, t.released, t.deadline = append(verdicts, t.released...), nil, NoDeadline
 	t.advanceLongReservation(version, now)
 	t.activeWrites.compact()
-	t.forgetClosures(now)
+	t.removeExpiredQueues(now)
 	verdicts = t.delayed.takeDue(verdicts, now)
 	for index := range t.timers {
 		if now >= t.timers[index].time {
@@ -525,7 +527,7 @@ func (t *Table) advanceWaiting(r *Reservation, now time.Duration) bool {
 		return false
 	case r.isDeferred:
 		// The resend probably conflicts now, and an active reservation for it would leave the keys idle.
-	case hasTimeout && r.lossCount == 1 && (r.position < racerCount || r.timeoutCount == maxTimeoutCount):
+	case hasTimeout && r.lossCount == 1 && (!r.isInLongQueue || r.timeoutCount == maxTimeoutCount):
 		// The callers on these keys may not retry at all. Each would then add a timeout to the wait.
 	default:
 		var readHash uint64
@@ -613,10 +615,13 @@ func (t *Table) TakeWithheld() (verdicts []store.Verdict) {
 	return verdicts
 }
 
-// durationEstimator tracks a mean and a mean deviation, as TCP does for its round trip.
+// durationEstimator tracks a mean and a mean deviation from its first sample on, as TCP does for its round trip.
 type durationEstimator struct{ mean, deviation time.Duration }
 
 func (e *durationEstimator) observe(sample time.Duration) {
+	if e.mean == 0 {
+		e.mean, e.deviation = sample, sample/4
+	}
 	difference := sample - e.mean
 	e.mean += difference / 16
 	e.deviation += (difference.Abs() - e.deviation) / 16
