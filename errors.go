@@ -27,7 +27,8 @@ var (
 	ErrSnapshotUnknown = txn.ErrSnapshotUnknown
 	// ErrIncompatible means that the backend or the version of the cluster lacks a feature.
 	ErrIncompatible = txn.ErrIncompatible
-	// ErrOverloaded and ErrDiskFull mean that this request was not enqueued.
+	// ErrOverloaded and ErrDiskFull mean that this request was refused, and has no effect and no outcome. The message
+	// of ErrOverloaded names the resource or the key that has too much load.
 	ErrOverloaded = txn.ErrOverloaded
 	ErrDiskFull   = txn.ErrDiskFull
 	// ErrUnavailable, ErrDeadlineExceeded and ErrCanceled mean that no answer arrived.

@@ -98,6 +98,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Over 10% of commits conflict. 'seqkv top' lists the keys."}
+      - alert: SeqkvKeyOverloaded
+        expr: sum(rate(seqkv_sequencer_reservation_events_total{event="refused"}[5m])) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A key gets more transactions than it can commit. 'seqkv top' names it."}
       - alert: SeqkvVerdictsNotPushed
         expr: sum(rate(seqkv_fallback_lookups_total[5m])) + sum(rate(seqkv_unparseable_verdicts_total[5m])) > 0
         for: 10m

@@ -105,6 +105,15 @@ tests:
       - expr: *firing
         eval_time: 10m
         exp_samples: [{labels: '{alertname="SeqkvOverloaded"}', value: 1}]
+  - name: KeyOverloaded
+    interval: 1m
+    input_series:
+      - *storeUp
+      - {series: 'seqkv_sequencer_reservation_events_total{job="seqkv-store", event="refused"}', values: 0+600x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="SeqkvKeyOverloaded"}', value: 1}]
   - name: TransactionsAborted
     interval: 1m
     input_series:
