@@ -2380,9 +2380,11 @@ type ProposeResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *pb.Error              `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// The state just after an update.
-	State         *pb.State `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State *pb.State `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// Those of ProposeRequest.holders that get the record from the leader too, because they or their copies are behind.
+	RedundantHolders []string `protobuf:"bytes,3,rep,name=redundant_holders,json=redundantHolders,proto3" json:"redundant_holders,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ProposeResult) Reset() {
@@ -2425,6 +2427,13 @@ func (x *ProposeResult) GetError() *pb.Error {
 func (x *ProposeResult) GetState() *pb.State {
 	if x != nil {
 		return x.State
+	}
+	return nil
+}
+
+func (x *ProposeResult) GetRedundantHolders() []string {
+	if x != nil {
+		return x.RedundantHolders
 	}
 	return nil
 }
@@ -3546,10 +3555,11 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0eProposeRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\tR\aholders\"g\n" +
+	"\aholders\x18\x03 \x03(\tR\aholders\"\x94\x01\n" +
 	"\rProposeResult\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.seqkv.wire.v1.ErrorR\x05error\x12*\n" +
-	"\x05state\x18\x02 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\"<\n" +
+	"\x05state\x18\x02 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x12+\n" +
+	"\x11redundant_holders\x18\x03 \x03(\tR\x10redundantHolders\"<\n" +
 	"\x04Head\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"h\n" +

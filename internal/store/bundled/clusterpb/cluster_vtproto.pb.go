@@ -746,6 +746,11 @@ func (m *ProposeResult) CloneVT() *ProposeResult {
 			r.State = proto.Clone(rhs).(*pb.State)
 		}
 	}
+	if rhs := m.RedundantHolders; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RedundantHolders = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2252,6 +2257,15 @@ func (this *ProposeResult) EqualVT(that *ProposeResult) bool {
 		}
 	} else if !proto.Equal(this.State, that.State) {
 		return false
+	}
+	if len(this.RedundantHolders) != len(that.RedundantHolders) {
+		return false
+	}
+	for i, vx := range this.RedundantHolders {
+		vy := that.RedundantHolders[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4937,6 +4951,15 @@ func (m *ProposeResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RedundantHolders) > 0 {
+		for iNdEx := len(m.RedundantHolders) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RedundantHolders[iNdEx])
+			copy(dAtA[i:], m.RedundantHolders[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RedundantHolders[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.State != nil {
 		if vtmsg, ok := interface{}(m.State).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -6707,6 +6730,12 @@ func (m *ProposeResult) SizeVT() (n int) {
 			l = proto.Size(m.State)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.RedundantHolders) > 0 {
+		for _, s := range m.RedundantHolders {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12298,6 +12327,38 @@ func (m *ProposeResult) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RedundantHolders", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RedundantHolders = append(m.RedundantHolders, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -19548,6 +19609,42 @@ func (m *ProposeResult) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RedundantHolders", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.RedundantHolders = append(m.RedundantHolders, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

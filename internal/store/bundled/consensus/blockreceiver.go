@@ -27,7 +27,7 @@ const (
 const (
 	missScore = 4
 	lateScore = 3 * missScore
-	maxScore  = 16 * missScore
+	maxScore  = 6 * missScore
 	// maxSources limits the sources that have a score.
 	maxSources = 1024
 )

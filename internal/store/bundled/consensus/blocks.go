@@ -33,6 +33,8 @@ type Copies struct {
 	source uint32
 	// holders are the addresses to which the relay has sent the block, and the leader has not sent the entry.
 	holders []string
+	// referenced are the former holders to which the leader has sent only the reference.
+	referenced []string
 }
 
 // blockSender is the part of a leader that replaces entries by references.
@@ -57,6 +59,13 @@ func (l *Log) NewCopies(data []byte, source uint32, holders []string) *Copies {
 func (l *Log) ProposeBlock(data []byte, copies *Copies, isDeferred bool) (index, term uint64, err error) {
 	return l.propose(data, position{},
 		func(r *replica, data []byte) (position, error) { return r.proposeBlock(data, copies, isDeferred) })
+}
+
+// IsReferenced reports whether the leader has relied on the copy of the member at address. copies may be nil.
+func (l *Log) IsReferenced(copies *Copies, address string) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return copies != nil && slices.Contains(copies.referenced, address)
 }
 
 func (r *replica) proposeBlock(data []byte, copies *Copies, isDeferred bool) (appended position, err error) {
@@ -90,6 +99,7 @@ func (r *replica) insertReferences(address string, message *logpb.Message) {
 			// The reference accompanies the data from a late source, so that the follower can tell when that ends.
 			if known := r.peers[address]; known != nil && !slices.Contains(known.lateSources, copies.source) {
 				omittedBytes, entry.Data = omittedBytes+len(entry.Data), nil
+				copies.referenced = append(copies.referenced, address)
 			}
 		}
 		sentBytes += len(entry.Data)

@@ -28,6 +28,8 @@ type simulatedRelay struct {
 	source uint32
 	// getDelay returns the time that a block takes to node, or a negative value if it is lost.
 	getDelay func(node *simulatedNode) time.Duration
+	// copies are those of the last block.
+	copies *Copies
 }
 
 func (r *simulatedRelay) hashBlock(data []byte) blockDigest {
@@ -59,12 +61,12 @@ func (r *simulatedRelay) proposeBlock(leader *simulatedNode, data []byte, isDefe
 		}
 	}
 	data = slices.Clone(data)
-	copies := &Copies{digest: r.hashBlock(data), size: len(data), source: r.source, holders: holders}
+	r.copies = &Copies{digest: r.hashBlock(data), size: len(data), source: r.source, holders: holders}
 	binary.LittleEndian.PutUint64(data[2:], uint64(r.now))
 	if r.bug == bugBodyChanged {
 		data[BlockHeaderBytes]++
 	}
-	proposed, _ := leader.proposeBlock(data, copies, isDeferred)
+	proposed, _ := leader.proposeBlock(data, r.copies, isDeferred)
 	r.processOutput(leader)
 	return proposed
 }
@@ -158,15 +160,12 @@ func newBlockGroup() (s *simulator, leader *simulatedNode) {
 // append of the last one omitted its data.
 func (r *simulatedRelay) commitBlocks(leader *simulatedNode, count int) (maxHopCount int, isOmitted bool) {
 	for range count {
-		isOmitted = !slices.ContainsFunc(r.nodes, func(node *simulatedNode) bool {
-			return slices.Contains(leader.peers[node.config.Address].lateSources, r.source)
-		})
 		start := r.now
 		proposed := r.proposeBlock(leader, append(r.newBlock(), make([]byte, testBlockBytes)...), false)
 		r.requireProgress("commit", func() bool { return r.isCommitted(proposed) })
 		maxHopCount = max(maxHopCount, int((r.now-start)/testHopTime))
 	}
-	return maxHopCount, isOmitted
+	return maxHopCount, len(r.copies.referenced) > 0
 }
 
 func TestLeaderSendsOnlyReferences(t *testing.T) {

@@ -114,6 +114,9 @@ func (p *proposer) send(item *proposal, caller *wire.Caller, done resultFunc) er
 			if err == nil {
 				err = wire.DecodeError(result.Error)
 			}
+			if len(request.Holders) > 0 && len(result.RedundantHolders) > 0 {
+				p.multicaster.suspendFollowers(result.RedundantHolders)
+			}
 			done(result.State, err)
 		})
 		return nil
@@ -195,6 +198,9 @@ func (s *Set) ServePropose(conn *wire.Conn, frame wire.Frame) error {
 	if err := conn.Parse(frame, &request); err != nil {
 		return err
 	}
+	if len(request.Holders) > maxHolders {
+		return txn.ErrMalformed.Withf("proposal has %d holders, limit is %d", len(request.Holders), maxHolders)
+	}
 	local, err := s.RequireReplica(request.Partition)
 	if err != nil {
 		return err
@@ -202,7 +208,12 @@ func (s *Set) ServePropose(conn *wire.Conn, frame wire.Frame) error {
 	copies := local.Log.NewCopies(request.Record, crc32.ChecksumIEEE([]byte(conn.Peer.Name)), request.Holders)
 	err = local.propose(request.Record, copies, func(state *pb.State, err error) {
 		frame.Release()
-		conn.Reply(frame, &clusterpb.ProposeResult{State: state, Error: wire.EncodeError(err)}, nil)
+		result := &clusterpb.ProposeResult{State: state, Error: wire.EncodeError(err)}
+		if err == nil {
+			isReferenced := func(address string) bool { return local.Log.IsReferenced(copies, address) }
+			result.RedundantHolders = slices.DeleteFunc(request.Holders, isReferenced)
+		}
+		conn.Reply(frame, result, nil)
 	})
 	if errors.Is(err, txn.ErrMalformed) {
 		return conn.ReportMalformed(frame, err)
