@@ -1,18 +1,13 @@
 package cli
 
 import (
-	"fmt"
 	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/seqkv/seqkv/internal/store/bundled"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 )
-
-// progressPrintInterval is the time between progress lines while the pending work is the same.
-const progressPrintInterval = 2 * time.Second
 
 func init() { registerCommand(newClusterCommand) }
 
@@ -43,7 +38,8 @@ continue if the command is interrupted.`,
 	command.AddCommand(
 		c.newStatusCommand(),
 		c.newChangeCommand(&cobra.Command{
-			Use: "add ADDRESS...", Short: "Add running, empty stores", Args: cobra.MinimumNArgs(1),
+			Use: "add ADDRESS...", Short: "Add running, empty stores, and wait until they have their share",
+			Args: cobra.MinimumNArgs(1),
 		}, func(request *clusterpb.ChangeRequest, arguments []string) error {
 			request.AddAddresses = arguments
 			return checkAddresses("ADDRESS", arguments)
@@ -138,29 +134,7 @@ func (c *clusterCommand) newChangeCommand(
 				return err
 			}
 		}
-		start := time.Now()
-		version, err := operator.Change(command.Context(), request)
-		if err != nil {
-			return err
-		}
-		fmt.Fprintf(command.OutOrStdout(), "committed topology version %d\n", version)
-		if *skipsWait {
-			return nil
-		}
-		var lastPrinted time.Time
-		lastCount := 0
-		err = operator.WaitUntilSettled(command.Context(), version, func(progress bundled.Progress) {
-			if count := len(progress.Pending); count > 0 &&
-				(count != lastCount || time.Since(lastPrinted) >= progressPrintInterval) {
-				lastPrinted, lastCount = time.Now(), count
-				fmt.Fprintf(command.ErrOrStderr(), "%6.1fs  %d pending, %d MiB in running copies  %s\n",
-					time.Since(start).Seconds(), count, progress.CopiedBytes>>20, progress.Pending[0])
-			}
-		})
-		if err == nil {
-			_, err = fmt.Fprintf(command.OutOrStdout(), "complete after %.1fs\n", time.Since(start).Seconds())
-		}
-		return err
+		return applyChange(command, operator, request, *skipsWait)
 	}
 	return command
 }

@@ -88,7 +88,8 @@ func formatCluster(description *clusterpb.Description) string {
 	for index, shard := range topology.Shards {
 		fmt.Fprintf(table, "%d\t%q\t%s\n", index, shard.Extent.Start, formatPlacement(shard.Placement))
 	}
-	if pending := bundled.ComputeProgress(description).Pending; len(pending) > 0 {
+	pending := append(bundled.ComputeBalancing(description).Pending, bundled.ComputeProgress(description).Pending...)
+	if len(pending) > 0 {
 		fmt.Fprintf(table, "\nPENDING\n%s\n", strings.Join(pending, "\n"))
 	}
 	if warnings := bundled.GetZoneWarnings(description); len(warnings) > 0 {

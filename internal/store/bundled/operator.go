@@ -24,6 +24,11 @@ func ComputeProgress(description *clusterpb.Description) Progress {
 	return topology.ComputeProgress(description)
 }
 
+// ComputeBalancing returns the work that automatic placement has not assigned yet. It requires that description has a topology.
+func ComputeBalancing(description *clusterpb.Description) Progress {
+	return topology.ComputeBalancing(description)
+}
+
 // GetZoneWarnings describes how the loss of a zone can be worse than that of one store. It requires that description
 // has a topology.
 func GetZoneWarnings(description *clusterpb.Description) []string {

@@ -78,6 +78,10 @@ type Manager struct {
 	lastReopenTime time.Time
 	// usageMutex is held while the shards are measured.
 	usageMutex sync.Mutex
+	// balancingNames are the processes with IsBalancing at the last measurement, and sizeCheckpointCount counts the
+	// checkpoints that run for them.
+	balancingNames      []string
+	sizeCheckpointCount atomic.Int32
 
 	// quarantineMutex orders setting storage aside with deleting it, and guards mayHaveQuarantine.
 	quarantineMutex   sync.Mutex

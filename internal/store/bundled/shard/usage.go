@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -9,6 +10,10 @@ import (
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
+
+// maxRefreshedBytes is the size of a store from which the rows since its last checkpoint do not decide whether anything
+// moves. A large, busy cluster is thus spared a checkpoint on all stores at once.
+const maxRefreshedBytes = 1 << 30
 
 var (
 	errNotMeasured = txn.ErrUnavailable.Withf("store has not measured its shards yet")
@@ -62,11 +67,12 @@ func (m *Manager) MeasureUsage(request *clusterpb.UsageRequest) (*clusterpb.Usag
 	if seconds == 0 {
 		return nil, errNotMeasured
 	}
+	isPreliminary := m.refreshSizes(data)
 	outcomeBytes, err := data.engine.EstimateOutcomeBytes()
 	if err != nil {
 		return nil, err
 	}
-	usage := &clusterpb.Usage{OutcomeBytes: outcomeBytes}
+	usage := &clusterpb.Usage{OutcomeBytes: outcomeBytes, IsPreliminary: isPreliminary}
 	sizes := make(map[sizeInputs]shardSize, len(data.shardSizes))
 	for _, shard := range m.config.Cluster.GetTopology().Shards {
 		if topology.FindExtent(data.GetExtents(), shard.Extent) == nil {
@@ -92,6 +98,28 @@ func (m *Manager) MeasureUsage(request *clusterpb.UsageRequest) (*clusterpb.Usag
 	}
 	data.shardSizes = sizes
 	return usage, nil
+}
+
+// refreshSizes starts a checkpoint when a process begins to balance, and reports whether one is running. Sizes have only
+// the rows of a checkpoint, so the planner would otherwise find a freshly loaded cluster empty. It requires m.usageMutex.
+func (m *Manager) refreshSizes(data *Store) (isRunning bool) {
+	var names []string
+	for _, process := range m.config.Cluster.GetTopology().Processes {
+		if process.IsBalancing {
+			names = append(names, process.Name)
+		}
+	}
+	isNew := func(name string) bool { return !slices.Contains(m.balancingNames, name) }
+	if slices.ContainsFunc(names, isNew) && data.storedBytes.Load() < maxRefreshedBytes {
+		m.sizeCheckpointCount.Add(1)
+		go func() {
+			defer m.sizeCheckpointCount.Add(-1)
+			// The engine reports a failure, after which the sizes are as good as they get.
+			_, _ = data.engine.Checkpoint(data.ctx)
+		}()
+	}
+	m.balancingNames = names
+	return m.sizeCheckpointCount.Load() > 0
 }
 
 // updateShardSize measures keyRange again if its tables have changed since previous, which may be zero. It keeps the

@@ -39,9 +39,15 @@ func cancelBalancing(topology *clusterpb.Topology) {
 
 // finishBalancing clears IsBalancing for the processes that have their share of the bytes, or for all once the Planner
 // has nothing to do. The former ends the wait in a cluster whose load always causes some move.
-func (r *round) finishBalancing(hasChanged bool, isAvailable func(string) bool) {
+func (r *round) finishBalancing(hasChanged bool, reports map[string]*clusterpb.Report, usages map[string]*clusterpb.Usage) {
 	isMoving := func(shard *measuredShard) bool { return len(shard.incoming)+len(shard.Placement.Leaving) > 0 }
-	isUnmeasured := func(process *clusterpb.Process) bool { return process.IsBalancing && !isAvailable(process.Name) }
+	isUnmeasured := func(process *clusterpb.Process) bool {
+		report, usage := reports[process.Name], usages[process.Name]
+		if usage == nil {
+			return process.IsBalancing
+		}
+		return usage.IsPreliminary || report.GetTopologyVersion() < r.topology.Version || (process.IsBalancing && !AcceptsCopies(report))
+	}
 	hasWork := slices.ContainsFunc(r.topology.Processes, (*clusterpb.Process).GetIsBalancing)
 	r.idleRounds++
 	if !hasWork || hasChanged || slices.ContainsFunc(r.shards, isMoving) || slices.ContainsFunc(r.topology.Processes, isUnmeasured) {

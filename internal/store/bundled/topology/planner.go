@@ -120,7 +120,7 @@ func (p *Planner) PlanRound(
 	r.spreadRebuilds()
 	splits := r.selectSplits()
 	hasMoved := r.planMoves()
-	r.finishBalancing(hasMoved || len(splits) > 0, isAvailable)
+	r.finishBalancing(hasMoved || len(splits) > 0, reports, usages)
 	if p.degradedRounds == 0 {
 		r.planMerges(!hasMoved && len(splits) == 0)
 	}

@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/seqkv/seqkv/internal/store/bundled"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+)
+
+// progressPrintInterval is the time between progress lines while the pending work is the same.
+const progressPrintInterval = 2 * time.Second
+
+// applyChange commits request and, unless skipsWait is set, waits for its copies.
+func applyChange(command *cobra.Command, operator *bundled.Operator, request *clusterpb.ChangeRequest, skipsWait bool) error {
+	ctx, start := command.Context(), time.Now()
+	committed, err := operator.CommitChange(ctx, request)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(command.OutOrStdout(), "committed topology version %d\n", committed.Version)
+	isAddition := len(request.AddAddresses) > 0 && len(request.RemoveNames) == 0
+	if isAddition && committed.IsManual {
+		fmt.Fprintln(command.OutOrStdout(), "placement is manual, so an added store gets its share from 'seqkv cluster rebalance'")
+	}
+	if skipsWait {
+		return nil
+	}
+	var lastPrinted time.Time
+	lastCount := 0
+	printProgress := func(progress bundled.Progress) {
+		if count := len(progress.Pending); count > 0 && (count != lastCount || time.Since(lastPrinted) >= progressPrintInterval) {
+			lastPrinted, lastCount = time.Now(), count
+			fmt.Fprintf(command.ErrOrStderr(), "%6.1fs  %d pending, %d MiB in running copies  %s\n",
+				time.Since(start).Seconds(), count, progress.CopiedBytes>>20, progress.Pending[0])
+		}
+	}
+	if isAddition || request.IsManual != nil {
+		if err := operator.WaitUntilBalanced(ctx, committed, printProgress); err != nil {
+			return err
+		}
+	}
+	if err := operator.WaitUntilSettled(ctx, committed.Version, printProgress); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), "complete after %.1fs\n", time.Since(start).Seconds())
+	return err
+}
