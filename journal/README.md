@@ -127,6 +127,7 @@ are in [docs/performance.md](../docs/performance.md).
 One file per bug: who found it, its cause, the fix or the failed attempts, its test and its cost. The cost of all fixes together is in
 [docs/performance.md](../docs/performance.md).
 
+- [`cluster add` reported completion before any data had moved](bugs/cluster-add-returned-before-moves.md)
 - [An empty shell variable turned an option into a value](bugs/option-taken-for-value.md)
 - [An erasure failed on a conflict with its own abandoned write](bugs/bucket-conflict-was-permanent.md)
 - [Approved stops ended all commits (outage-9)](bugs/approved-stops-ended-commits.md)

@@ -39,7 +39,7 @@ if [ "$scenario" = replace ]; then
   kill -9 "$(list_stores pid | tail -n 1)"
   run_cluster_command add "${added[@]}"
 fi
-run_cluster_command set-placement automatic
+run_cluster_command set-placement automatic --no-wait
 wait "$bench_pid" || true
 
 copied_bytes=$(sed -n 's/.*copied shard.* bytes=\([0-9]*\).*/\1/p' "$directory"/logs/store-*.log | jq -s 'add // 0')

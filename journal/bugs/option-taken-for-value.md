@@ -1,7 +1,5 @@
 # An empty shell variable turned an option into a value
 
-Found by a model that compared seqkv with public reports about other stores.
-
 **Symptom.** In `seqkv txn`, `put k $value ttl=30s` with an empty `$value` stored `ttl=30s` and no deadline, and exited with 0.
 
 **Cause.** The line still had enough arguments, and the parser had dropped the quotes that could tell the two meanings apart.
