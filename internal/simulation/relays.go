@@ -15,14 +15,23 @@ import (
 // relayNumbers has the relay of each node in a layout with relays. The last node has none.
 var relayNumbers = []int{1, 1, 2}
 
-// relayFaults are common faults with a relay as their target.
+// relayFaults have a relay as their target.
 var relayFaults = newRelayFaults("crash", "crash-restart", "graceful-restart", "pause", "clock-jump", "power-loss",
 	"partition", "partition-inbound", "partition-outbound", "partition-from-stores", "partition-from-nodes",
-	"partition-pair", "stall-connections", "delay", "connection-reset")
+	"partition-pair", "partition-from-last-stores", "stall-connections", "delay", "connection-reset")
+
+// partitionFromLastStores can leave its target the whole log, but no copy of a shard.
+var partitionFromLastStores = Fault{Name: "partition-from-last-stores", Inject: func(c *Cluster, target *Machine) func() {
+	stores := slices.Clone(c.stores[pickOne(1, len(c.stores)/2):])
+	return c.holdLinks(func(link network.Link) bool {
+		return slices.ContainsFunc(stores, func(store *Machine) bool { return link.GetPeer(target.name) == store.name })
+	})
+}}
 
 func newRelayFaults(names ...string) (faults []Fault) {
+	catalog := append(slices.Clone(commonFaults), partitionFromLastStores)
 	for _, name := range names {
-		fault := commonFaults[slices.IndexFunc(commonFaults, func(fault Fault) bool { return fault.Name == name })]
+		fault := catalog[slices.IndexFunc(catalog, func(fault Fault) bool { return fault.Name == name })]
 		faults = append(faults, Fault{
 			Name: "relay-" + name, Target: faultplan.WholeCluster, MayBlock: fault.MayBlock,
 			Inject: func(c *Cluster, _ *Machine) func() {

@@ -164,10 +164,12 @@ func (b *Backend) ReadClock() clustertime.Reading { return b.clock.Read() }
 func (b *Backend) Enqueue(entry txn.Entry, done func(error)) { b.enqueuer.Enqueue(entry, done) }
 
 // MeasureQueues implements store.Backend.
-func (b *Backend) MeasureQueues() flow.Delays {
-	delays := b.enqueuer.GetQueueDelays()
-	delays[flow.StoreCPU] = b.cpuMeter.GetDelay()
-	b.cpuMeter.StartProbe()
+func (b *Backend) MeasureQueues() flow.Delays { return measureQueues(b.enqueuer, &b.cpuMeter) }
+
+func measureQueues(enqueuer *partition.Enqueuer, cpuMeter *flow.CPUMeter) flow.Delays {
+	delays := enqueuer.GetQueueDelays()
+	delays[flow.StoreCPU] = cpuMeter.GetDelay()
+	cpuMeter.StartProbe()
 	return delays
 }
 

@@ -3,11 +3,13 @@ package bundled
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/barrier"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/router"
@@ -31,6 +33,8 @@ type RelayBackend struct {
 	enqueuer *partition.Enqueuer
 	router   *router.Router
 	cpuMeter flow.CPUMeter
+	// hasUnreachableShard says that no store of some shard is live for this process.
+	hasUnreachableShard atomic.Bool
 	// getSettings returns a view with the lease duration and the outcome retention of a store.
 	getSettings func() *pb.View
 }
@@ -47,6 +51,9 @@ func NewRelayBackend(
 		OnView: func(view *membership.View) {
 			if !view.HasSameRevision(b.cluster.GetView()) {
 				b.router.UpdateTable(view)
+				b.hasUnreachableShard.Store(slices.ContainsFunc(view.Topology.GetShards(), func(s *clusterpb.Shard) bool {
+					return !slices.ContainsFunc(topology.GetHolders(s.Placement), view.IsLive)
+				}))
 			}
 			b.enqueuer.UpdateAdmission(view)
 			b.enqueuer.Tick(time.Now())
@@ -102,10 +109,8 @@ func (b *RelayBackend) CheckReady() error {
 		!view.IsLive(view.QueueLeader.Name) {
 		return txn.ErrUnavailable.Withf("relay %q reaches no leader of the log", b.name)
 	}
-	for index, assignment := range view.Topology.Shards {
-		if !slices.ContainsFunc(topology.GetHolders(assignment.Placement), view.IsLive) {
-			return txn.ErrUnavailable.Withf("relay %q reaches no copy of shard %d", b.name, index)
-		}
+	if b.hasUnreachableShard.Load() {
+		return txn.ErrUnavailable.Withf("relay %q reaches no copy of some shard", b.name)
 	}
 	return nil
 }
@@ -118,10 +123,3 @@ func (noData) GetStore() *shard.Store { return nil }
 func (noData) GetReplica(uint32) *partition.Replica { return nil }
 
 func (noData) RequireReplica(uint32) (*partition.Replica, error) { return nil, membership.ErrNoLeader }
-
-func measureQueues(enqueuer *partition.Enqueuer, cpuMeter *flow.CPUMeter) flow.Delays {
-	delays := enqueuer.GetQueueDelays()
-	delays[flow.StoreCPU] = cpuMeter.GetDelay()
-	cpuMeter.StartProbe()
-	return delays
-}
