@@ -110,7 +110,9 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "recent-read-at-uncommitted-version", directory: "internal/store/bundled/barrier",
-		original: "vote.Writes = writes\n", replacement: "if vote.Writes = writes; writes != nil {\nvote.Head.Version++\n}\n",
+		original: "vote.Writes = writes\n",
+		replacement: "if vote.Writes = writes; status.LastIndex > status.CommitIndex && committed.Sequence%16 == 0 {\n" +
+			"vote.Head.Version++\n}\n",
 		layout: "sharded", faults: "delay", expected: wrongRow,
 	},
 	{
