@@ -21,7 +21,7 @@ const (
 	maxBlockBytes = 256 << 10
 	// maxInFlightBytes bounds the bytes that precede a batch or a lease renewal in the log.
 	maxInFlightBytes = 8 * maxBlockBytes
-	// A block that is not full collects entries until flow.Pacing allows it. That aims at pacedBlockCount blocks in
+	// A block that is not full collects entries until a flow.Pacer allows it. That aims at pacedBlockCount blocks in
 	// flight, within the two limits of the interval. maxPartialBlocks applies while the log does not answer.
 	pacedBlockCount  = 16
 	minBlockInterval = 500 * time.Microsecond
@@ -56,8 +56,7 @@ type Enqueuer struct {
 	// waiting are the blocks that are not sent yet. All but the last are full.
 	waiting                      []*block
 	inFlightCount, inFlightBytes int
-	pacing                       flow.Pacing
-	lastSend                     time.Time
+	pacer                        flow.Pacer
 	isTimerRunning               bool
 	// maxPendingBytes applies to each of these.
 	pendingBytes, largePendingBytes int
@@ -86,6 +85,7 @@ func NewEnqueuer(
 			link: membership.LinkEnqueue, selectLeader: selectLeader, getReplica: replicas.GetReplica,
 		},
 		maxPendingBytes: maxPendingBytes,
+		pacer:           flow.Pacer{MinInterval: minBlockInterval, MaxInterval: maxBlockInterval, InFlightCount: pacedBlockCount},
 	}
 	e.admission.Store(&Admission{})
 	return e
@@ -200,8 +200,7 @@ func (e *Enqueuer) isDue(next *block, now time.Time) bool {
 	case e.inFlightCount >= maxPartialBlocks:
 		return false
 	}
-	interval := min(max(e.pacing.GetInterval(pacedBlockCount), minBlockInterval), maxBlockInterval)
-	delay := interval - now.Sub(e.lastSend)
+	delay := e.pacer.RequestSend(now)
 	if delay > 0 && !e.isTimerRunning {
 		e.isTimerRunning = true
 		time.AfterFunc(delay, func() {
@@ -210,7 +209,7 @@ func (e *Enqueuer) isDue(next *block, now time.Time) bool {
 			e.sendAndUnlock()
 		})
 	}
-	return delay <= 0
+	return delay == 0
 }
 
 // sendAndUnlock sends the blocks that are due and releases e.mutex.
@@ -221,7 +220,8 @@ func (e *Enqueuer) sendAndUnlock() {
 	for len(e.waiting) > 0 && e.isDue(e.waiting[0], now) {
 		next := e.waiting[0]
 		e.waiting[0], e.waiting = nil, e.waiting[1:]
-		e.inFlightCount, e.inFlightBytes, e.lastSend = e.inFlightCount+1, e.inFlightBytes+len(next.data), now
+		e.inFlightCount, e.inFlightBytes = e.inFlightCount+1, e.inFlightBytes+len(next.data)
+		e.pacer.ObserveSend(now)
 		e.meter.ObserveDeparture(now, timing.RequestTimeout-next.deadline.Sub(now), len(e.waiting) > 0)
 		e.lastBytes, e.lastCount = len(next.data), len(next.callbacks)
 		sendable = append(sendable, next)
@@ -231,7 +231,7 @@ func (e *Enqueuer) sendAndUnlock() {
 		e.sendBlock(&e.proposer, next, func() {
 			e.mutex.Lock()
 			e.inFlightCount, e.inFlightBytes = e.inFlightCount-1, e.inFlightBytes-len(next.data)
-			e.pacing.ObserveRoundTrip(time.Since(now))
+			e.pacer.ObserveRoundTrip(time.Since(now))
 			for _, fragment := range next.fragments {
 				e.bulk.window.Acknowledge(fragment)
 			}
