@@ -28,8 +28,9 @@ const (
 	magic         = "seqkvbak"
 	formatVersion = 1
 	// maxPayloadBytes is the largest chunk that a store can send.
-	maxPayloadBytes = wire.MaxFrameBytes
-	timeBytes       = 8
+	maxPayloadBytes  = wire.MaxFrameBytes
+	timeBytes        = 8
+	frameLengthBytes = 4
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -109,7 +110,7 @@ func (d *decoder) read(size int64) ([]byte, error) {
 
 func (d *decoder) readFrame() ([]byte, error) {
 	offset := d.summary.ByteCount
-	prefix, err := d.read(4)
+	prefix, err := d.read(frameLengthBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -171,6 +172,8 @@ func checkChunk(dump *pb.Dump) error {
 			return fmt.Errorf(
 				"row has a key of %d bytes, a value of %d bytes and version %d in a snapshot at version %d",
 				len(row.Key), len(row.Value), row.Version, dump.Version)
+		} else if row.ExpireTime < 0 || row.ExpireTime > txn.MaxExpireTime {
+			return fmt.Errorf("row has expire_time %d, expected 0 to %d", row.ExpireTime, txn.MaxExpireTime)
 		}
 	}
 	for _, record := range dump.Outcomes {
@@ -179,6 +182,19 @@ func checkChunk(dump *pb.Dump) error {
 		}
 	}
 	return nil
+}
+
+// decodeChunk returns the checked content of the frame at offset, which aliases payload.
+func decodeChunk(payload []byte, offset int64) (*pb.Dump, error) {
+	dump := &pb.Dump{}
+	err := dump.UnmarshalVTUnsafe(payload)
+	if err == nil {
+		err = checkChunk(dump)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: frame at byte %d: %s", ErrDamaged, offset, err.Error())
+	}
+	return dump, nil
 }
 
 // Read checks the backup in input and passes each chunk, with its size in the file, to visit, which
@@ -194,12 +210,9 @@ func Read(input io.Reader, visit func(dump *pb.Dump, byteCount int) error) (Summ
 		if err != nil {
 			return Summary{}, err
 		}
-		dump := &pb.Dump{}
-		if err = dump.UnmarshalVT(payload); err == nil {
-			err = checkChunk(dump)
-		}
+		dump, err := decodeChunk(bytes.Clone(payload), offset)
 		if err != nil {
-			return Summary{}, fmt.Errorf("%w: frame at byte %d: %s", ErrDamaged, offset, err.Error())
+			return Summary{}, err
 		}
 		if dump.Last {
 			if count, err := io.ReadFull(input, make([]byte, 1)); count > 0 {

@@ -27,11 +27,15 @@ type Plan struct {
 	ClusterID string
 	// Target is the state that is restored.
 	Target Position
+	// Bulk, if set, lets the rows of the base bypass the log of the new cluster.
+	Bulk *BulkTarget
 
 	repository *repository
 	base       *manifest
-	segments   []segment
-	catalog    *catalog
+	// sections are the parts of base.
+	sections []*section
+	segments []segment
+	catalog  *catalog
 	// horizon is the time before which IDs had expired at Target.
 	horizon int64
 	// expiryClockLag is that at Target.
@@ -98,8 +102,11 @@ func (p *Plan) verify(
 	chain, _ := c.findChain(p.base.Start)
 	advance, finish := progress.Start(progressOutput, "verify", int64(len(p.base.Parts)+len(chain)), "objects")
 	defer finish()
-	err = visitInOrder(ctx, p.base.Parts, p.repository.loadPart, func(_ string, pages []*pb.Dump) error {
+	err = visitInOrder(ctx, p.base.Parts, p.repository.loadPart, func(name string, pages []*pb.Dump) error {
 		advance(1)
+		p.sections = append(p.sections, newSection(pages, func(ctx context.Context) ([]*pb.Dump, error) {
+			return p.loadPart(ctx, name)
+		}))
 		for _, page := range pages {
 			if err := point.checkLaggingTimes(p.base.ExpiryClockLag, page.Outcomes); err != nil {
 				return err

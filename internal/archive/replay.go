@@ -39,13 +39,22 @@ func (p *Plan) Restore(ctx context.Context, log store.Log, foldBytes int, progre
 	head := p.catalog.head
 	source := Summary{Version: head.Version, Time: head.Time, Horizon: p.horizon, ExpiryClockLag: p.expiryClockLag}
 	return runRestore(ctx, log, source, func(r *restorer) error {
-		return p.replay(ctx, foldBytes, progressOutput, r.addChunk)
+		rows := newBulkSource(p.sections, p.Bulk)
+		if rows != nil {
+			if err := r.addInBulk(p.sections, rows, p.Bulk, progressOutput); err != nil {
+				return err
+			}
+		}
+		return p.replay(ctx, foldBytes, rows != nil, progressOutput, r.addChunk)
 	})
 }
 
 // replay emits chunks whose application in order gives the state at p.Target. The first fold is merged into
-// the base, so a key is written once if the log fits. Each fold is flushed while the next one fills.
-func (p *Plan) replay(ctx context.Context, foldBytes int, progressOutput io.Writer, emit func(*pb.Dump) error) error {
+// the base, so a key is written once if the log fits. Each fold is flushed while the next one fills. With
+// hasBase, the base has been written already.
+func (p *Plan) replay(
+	ctx context.Context, foldBytes int, hasBase bool, progressOutput io.Writer, emit func(*pb.Dump) error,
+) error {
 	var emitMutex sync.Mutex
 	emitExclusively := func(dump *pb.Dump) error {
 		emitMutex.Lock()
@@ -59,7 +68,6 @@ func (p *Plan) replay(ctx context.Context, foldBytes int, progressOutput io.Writ
 		return p.foldLog(ctx, foldBytes, progressOutput, emitExclusively, folds)
 	})
 	group.Go(func() error {
-		hasBase := false
 		for writes := range folds {
 			if !hasBase {
 				if err := p.emitBase(ctx, writes, progressOutput, emitExclusively); err != nil {
@@ -76,14 +84,23 @@ func (p *Plan) replay(ctx context.Context, foldBytes int, progressOutput io.Writ
 	return group.Wait()
 }
 
+// loadPart returns the rows of a part of the base, and those of its outcomes that hold at p.Target.
+func (p *Plan) loadPart(ctx context.Context, name string) ([]*pb.Dump, error) {
+	pages, err := retryLoad(p.repository.loadPart)(ctx, name)
+	for index, page := range pages {
+		pages[index] = &pb.Dump{Rows: page.Rows, Outcomes: p.selectOutcomes(page.Outcomes, false)}
+	}
+	return pages, err
+}
+
 // emitBase emits the base, with the rows that writes changes replaced or left out.
 func (p *Plan) emitBase(ctx context.Context, writes *fold, progressOutput io.Writer, emit func(*pb.Dump) error) error {
 	advance, finish := progress.Start(progressOutput, "restore base", int64(len(p.base.Parts)), "objects")
 	defer finish()
 	load := func(ctx context.Context, name string) ([]*pb.Dump, error) {
-		pages, err := retryLoad(p.repository.loadPart)(ctx, name)
-		for index, page := range pages {
-			pages[index] = &pb.Dump{Rows: writes.mergeRows(page.Rows), Outcomes: p.selectOutcomes(page.Outcomes, false)}
+		pages, err := p.loadPart(ctx, name)
+		for _, page := range pages {
+			page.Rows = writes.mergeRows(page.Rows)
 		}
 		return pages, err
 	}

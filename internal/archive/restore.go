@@ -27,6 +27,8 @@ const (
 	maxBeginAttempts = 10
 )
 
+var errChangedBackup = fmt.Errorf("%w: it changed after it was verified", ErrDamaged)
+
 // Verify checks the whole backup in input, which has byteCount bytes.
 func Verify(ctx context.Context, input io.Reader, byteCount int64, progressOutput io.Writer) (Summary, error) {
 	advance, finish := progress.Start(progressOutput, "verify", byteCount, progress.Bytes)
@@ -52,7 +54,7 @@ func Restore(
 			return r.addChunk(dump)
 		})
 		if err == nil && actual != summary {
-			err = fmt.Errorf("%w: it changed after it was verified", ErrDamaged)
+			err = errChangedBackup
 		}
 		return err
 	})
@@ -104,6 +106,9 @@ type restorer struct {
 	baseVersion    uint64
 	horizon        int64
 	expiryClockLag int64
+	// maxExpireTime is that of the rows that bypass the log, and step is Batch.BulkLoad of the next batch.
+	maxExpireTime int64
+	step          *pb.BulkLoad
 
 	next          *pb.Dump
 	nextBytes     int
@@ -199,6 +204,7 @@ func (r *restorer) startBatch() error {
 		Epoch: r.state.Epoch, Sequence: r.state.Sequence + 1, FirstVersion: r.state.Version + 1,
 		LastVersion: r.baseVersion,
 		Time:        now, Horizon: r.horizon, MaxIdTime: max(r.state.MaxIdTime, now), Restore: r.next,
+		MaxExpireTime: r.maxExpireTime, BulkLoad: r.step,
 	}
 	store.SetExpiryClockLag(batch, r.expiryClockLag)
 	for _, record := range r.next.Outcomes {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/seqkv/seqkv/internal/bench/loadgen"
 	"github.com/seqkv/seqkv/internal/bench/workload"
 	"github.com/seqkv/seqkv/internal/bulk"
+	"github.com/seqkv/seqkv/internal/store/client"
 )
 
 const (
@@ -42,6 +44,11 @@ type LoadOptions struct {
 	Part        Part
 	Concurrency int
 	Progress    io.Writer
+	// OpenCluster, if set, lets a data set of at least MinBulkBytes bypass the log where that is possible.
+	OpenCluster  func() (*client.Client, error)
+	MinBulkBytes int64
+	// AllowsFeeds is that of bulkload.Options.
+	AllowsFeeds bool
 }
 
 // Load writes one part of the data set, unless it is loaded already.
@@ -50,7 +57,10 @@ func Load(ctx context.Context, options LoadOptions) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(loadPart(ctx, db, options), db.Close())
+	if err = loadInBulk(ctx, db, options); errors.Is(err, errNoBulkLoad) {
+		err = loadPart(ctx, db, options)
+	}
+	return errors.Join(err, db.Close())
 }
 
 func loadPart(ctx context.Context, db *seqkv.DB, options LoadOptions) error {
@@ -81,6 +91,11 @@ func loadPart(ctx context.Context, db *seqkv.DB, options LoadOptions) error {
 	if err != nil {
 		return err
 	}
+	return markLoaded(ctx, db, dataset, first, end)
+}
+
+// markLoaded records that the players from first up to end are loaded.
+func markLoaded(ctx context.Context, db *seqkv.DB, dataset *workload.Dataset, first, end int) error {
 	marker := fmt.Appendf(nil, dataset.MarkerPrefix+loadedFormat, first, end)
 	endTime := strconv.AppendInt(nil, time.Now().Unix(), 10)
 	return bulk.CommitMutations(ctx, db, []seqkv.Mutation{{Kind: seqkv.MutationPut, Key: marker, Value: endTime}})
@@ -177,17 +192,23 @@ func findUnloadedPlayer(
 		return 0, time.Time{}, err
 	}
 	var endSeconds int64
+	var loaded [][2]int
 	for _, item := range page.Entries {
 		var first, end int
-		if _, err := fmt.Sscanf(string(item.Key), dataset.MarkerPrefix+loadedFormat, &first, &end); err != nil {
+		if _, err := fmt.Sscanf(string(item.Key), dataset.MarkerPrefix+loadedMarker+"%d-%d", &first, &end); err != nil {
 			return 0, time.Time{}, fmt.Errorf("key %q is not a loaded range: %w", item.Key, err)
 		}
-		if first <= start {
-			start = max(start, end)
-		}
+		loaded = append(loaded, [2]int{first, end})
 		// The markers of an earlier release have no value.
 		seconds, _ := strconv.ParseInt(string(item.Value), 10, 64)
 		endSeconds = max(endSeconds, seconds)
+	}
+	// From ten digits on, the keys are not in the order of their numbers.
+	slices.SortFunc(loaded, func(a, b [2]int) int { return a[0] - b[0] })
+	for _, players := range loaded {
+		if players[0] <= start {
+			start = max(start, players[1])
+		}
 	}
 	return start, time.Unix(endSeconds, 0), nil
 }

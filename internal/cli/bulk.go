@@ -45,16 +45,21 @@ func newImportCommand(app *application) *cobra.Command {
 		Long: `Put the keys of FILE or standard input, in many transactions. Each line is a JSON object with
 "key" or "key_base64", "value" or "value_base64", and optionally "expire_time". Existing keys are overwritten,
 and of lines with the same key the last wins. A line whose expire_time has passed is skipped. The import
-stops before the first invalid line.`,
+stops before the first invalid line.
+
+With --bulk, the keys bypass the log and all become visible at one version. They must ascend, and the cluster
+must have no key between the first and the last. The same command resumes an interrupted import.`,
 		Example: `  echo '{"key":"player/bob/gold","value":"100"}' | seqkv import` + "\n  seqkv import players.jsonl",
 		GroupID: groupData,
 		Args:    cobra.MaximumNArgs(1),
 	}
 	client, flags := app.addClientFlags(command), command.Flags()
 	var options bulk.ImportOptions
-	flags.IntVar(&options.Concurrency, "concurrency", defaultImportConcurrency, "transactions of 0.5 MB in flight")
+	flags.IntVar(&options.Concurrency, "concurrency", defaultImportConcurrency,
+		"transactions of 0.5 MB in flight, or with --bulk runs of 56 MB")
 	flags.Int64Var(&options.SkippedLineCount, "skip-lines", 0, "resume after this many lines")
 	isVerifyOnly := flags.Bool("verify-only", false, "check the lines and contact no cluster")
+	bulkFlags := addBulkImportFlags(command, client)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if options.SkippedLineCount < 0 {
 			return newUsageError("--skip-lines is %d, expected 0 or more", options.SkippedLineCount)
@@ -71,6 +76,11 @@ stops before the first invalid line.`,
 			input = file
 		}
 		debug.SetGCPercent(importGCPercent)
+		if bulkFlags.isEnabled {
+			return bulkFlags.runImport(command, input, options.Concurrency, *isVerifyOnly)
+		} else if err := bulkFlags.checkUnused(command); err != nil {
+			return err
+		}
 		if *isVerifyOnly {
 			s := &session{stdout: command.OutOrStdout(), stderr: command.ErrOrStderr(), isJSON: client.isJSON}
 			return s.importLines(command.Context(), nil, input, options)

@@ -98,6 +98,7 @@ continue if the command is interrupted.`,
 			}
 			return nil
 		}),
+		c.newAbandonLoadCommand(),
 		c.newCanStopCommand(),
 		c.newRecoverCommand(),
 	)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/bench"
 	"github.com/seqkv/seqkv/internal/bench/workload"
+	"github.com/seqkv/seqkv/internal/store/client"
 )
 
 func init() { registerCommand(newLoadCommand) }
@@ -19,7 +20,8 @@ func newLoadCommand(app *application) *cobra.Command {
 		Use:   "load",
 		Short: "Load the benchmark's data set into a running cluster",
 		Long: `Load the players that 'seqkv bench' uses. A player is 10 keys and 1.2 kB. A part that is loaded
-already is skipped, and a cluster with other keys in the players' range is refused.`,
+already is skipped, and a cluster with other keys in the players' range is refused. On the bundled
+store, from --min-bulk-size on, the players of 'trade' bypass the log as in 'seqkv import --bulk'.`,
 		Example: "  seqkv load --stores 127.0.0.1:7500 --players 82000000 --part 1/4",
 		GroupID: groupOperate,
 		Args:    cobra.NoArgs,
@@ -29,7 +31,9 @@ already is skipped, and a cluster with other keys in the players' range is refus
 	workloadName := flags.String("workload", workload.Trade, "workload whose data set to load")
 	flags.IntVar(&options.PlayerCount, "players", workload.GetDefaultPlayerCount(0),
 		"number of players in all parts together")
-	flags.IntVar(&options.Concurrency, "concurrency", bench.DefaultLoadConcurrency, "transactions of 0.5 MB in flight")
+	flags.IntVar(&options.Concurrency, "concurrency", bench.DefaultLoadConcurrency, "runs of 56 MB, or transactions of 0.5 MB, in flight")
+	addMinBulkSizeFlag(command, &options.MinBulkBytes)
+	addInterruptFeedsFlag(command, &options.AllowsFeeds)
 	addMachineFlags(flags, &options.Connection, &options.Part)
 	shardCount := flags.Int("print-split-keys", 0,
 		"load nothing; print the --split-keys of 'seqkv init' for this many shards")
@@ -60,6 +64,9 @@ already is skipped, and a cluster with other keys in the players' range is refus
 				_, err = fmt.Fprintln(command.OutOrStdout(), startTime.Unix())
 			}
 			return err
+		}
+		options.OpenCluster = func() (*client.Client, error) {
+			return app.openStoreClient(command.Context(), command.CommandPath(), options.Connection.StoreAddresses)
 		}
 		options.Progress = command.ErrOrStderr()
 		debug.SetGCPercent(bulkGCPercent)

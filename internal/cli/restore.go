@@ -13,6 +13,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/archive"
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
+	"github.com/seqkv/seqkv/internal/bulkload"
 	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/client"
@@ -35,7 +36,7 @@ type restoreSource struct {
 	clusterID   string
 	result      jsonObject
 	description string
-	restore     func(store.Log) (uint64, error)
+	restore     func(store.Log, *archive.BulkTarget) (uint64, error)
 }
 
 func newRestoreCommand(app *application) *cobra.Command {
@@ -53,6 +54,8 @@ nothing until the restore is complete. Its versions continue above any that the 
 	untilVersion := flags.Uint64("until-version", 0, "with --from: the last version to restore (default: all)")
 	untilTime := flags.String("until-time", "", "with --from: restore the commits through this time (RFC 3339)")
 	isLocalClockIgnored := flags.Bool("ignore-local-clock", false, "do not compare the new cluster's time with this machine's")
+	var minBulkBytes int64
+	addMinBulkSizeFlag(command, &minBulkBytes)
 	command.MarkFlagsMutuallyExclusive("until-version", "until-time")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		var point archive.RestorePoint
@@ -117,7 +120,7 @@ nothing until the restore is complete. Its versions continue above any that the 
 		}
 		text := "verified " + source.description
 		if !*isVerifyOnly {
-			version, err := restoreInto(command, target, source)
+			version, err := restoreInto(command, target, source, minBulkBytes)
 			if err != nil {
 				return err
 			}
@@ -140,7 +143,7 @@ func checkRestoreClock(clusterTime, localTime time.Time) error {
 		clusterTime.UTC().Format(time.RFC3339), localTime.UTC().Format(time.RFC3339), maxRestoreClockOffset)
 }
 
-func restoreInto(command *cobra.Command, target *client.Client, source *restoreSource) (uint64, error) {
+func restoreInto(command *cobra.Command, target *client.Client, source *restoreSource, minBulkBytes int64) (uint64, error) {
 	status, err := target.GetStatus(command.Context())
 	if err != nil {
 		return 0, err
@@ -150,7 +153,12 @@ func restoreInto(command *cobra.Command, target *client.Client, source *restoreS
 	}
 	log := target.OpenLog()
 	defer log.Close()
-	return source.restore(log)
+	if bulkload.CheckSupport(status) != nil {
+		return source.restore(log, nil)
+	}
+	return source.restore(log, &archive.BulkTarget{
+		Endpoint: target.GetEndpoint(), StoreAddresses: bulkload.GetStoreAddresses(status), MinBytes: minBulkBytes,
+	})
 }
 
 func verifyArchive(
@@ -170,7 +178,8 @@ func verifyArchive(
 			"time": time.UnixMicro(plan.Target.Time).UTC(),
 		},
 		description: fmt.Sprintf("archive of cluster %s at %s", formatBytes([]byte(plan.ClusterID)), plan.Target),
-		restore: func(log store.Log) (uint64, error) {
+		restore: func(log store.Log, target *archive.BulkTarget) (uint64, error) {
+			plan.Bulk = target
 			return plan.Restore(command.Context(), log, getRestoreFoldBytes(), command.ErrOrStderr())
 		},
 	}, nil
@@ -195,20 +204,28 @@ func verifyBackup(command *cobra.Command, input io.Reader, path string, isVerify
 		isFile, byteCount = err == nil && info.Mode().IsRegular(), info.Size()-offset
 	}
 	if !isFile && !isVerifyOnly {
-		source.restore = func(log store.Log) (uint64, error) {
+		source.restore = func(log store.Log, _ *archive.BulkTarget) (uint64, error) {
 			summary, version, err := archive.RestoreStream(ctx, log, input, progressOutput)
 			describe(summary)
 			return version, err
 		}
 		return source, nil
 	}
-	summary, err := archive.Verify(ctx, input, byteCount, progressOutput)
+	if !isFile {
+		summary, err := archive.Verify(ctx, input, byteCount, progressOutput)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		describe(summary)
+		return source, nil
+	}
+	backup, err := archive.OpenBackupFile(ctx, io.NewSectionReader(file, offset, byteCount), progressOutput)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	describe(summary)
-	source.restore = func(log store.Log) (uint64, error) {
-		return archive.Restore(ctx, log, io.NewSectionReader(file, offset, byteCount), summary, progressOutput)
+	describe(backup.Summary)
+	source.restore = func(log store.Log, target *archive.BulkTarget) (uint64, error) {
+		return backup.Restore(ctx, log, target, progressOutput)
 	}
 	return source, nil
 }

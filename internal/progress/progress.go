@@ -42,8 +42,12 @@ func Start(output io.Writer, description string, total int64, unit string) (adva
 		lines.Allow()
 		return func(count int) {
 			if current := done.Add(int64(count)); lines.Allow() {
-				printLine(output, "%s: %d of %d %s in %.1f s\n", description, current, max(total, current), unit,
-					time.Since(start).Seconds())
+				seconds, timeLeft := time.Since(start).Seconds(), ""
+				if 0 < current && current < total {
+					timeLeft = fmt.Sprintf(", about %.0f s left", seconds*float64(total-current)/float64(current))
+				}
+				printLine(output, "%s: %d of %d %s in %.1f s%s\n", description, current, max(total, current), unit, seconds,
+					timeLeft)
 			}
 		}, finish
 	}

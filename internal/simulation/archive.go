@@ -110,6 +110,9 @@ func (c *Cluster) recordRestoredState() {
 	if err := c.runWithClient(ctx, "restore", func(target *client.Client) error {
 		log := target.OpenLog()
 		defer log.Close()
+		if rand.N(2) == 0 {
+			plan.Bulk = &archive.BulkTarget{Endpoint: target.GetEndpoint(), StoreAddresses: c.listStoreAddresses()}
+		}
 		// A small fold is flushed after each segment.
 		_, err := plan.Restore(ctx, log, pickOne(1, 1<<30), io.Discard)
 		return err

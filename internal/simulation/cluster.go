@@ -39,6 +39,9 @@ type Cluster struct {
 	archivers []*Machine
 	objects   *objectStore
 
+	// bulkLoads has those that are active, and last the one of the current round.
+	bulkLoads []*bulkLoad
+
 	// afterRecovery has the steps that end the current round on the recovered cluster.
 	afterRecovery []func()
 	// damagedStore is the only store whose files are damaged, or nil. It may notice that at any time.

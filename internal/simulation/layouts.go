@@ -31,6 +31,8 @@ type layout struct {
 	hasDeadlines bool
 	// hasArchive adds archivers and long snapshots, and ends the run with a restore.
 	hasArchive bool
+	// hasBulkLoads runs a bulk load during each round.
+	hasBulkLoads bool
 	// importsTables makes each import slow, and write tables as a large one does. It then takes over 10 s.
 	importsTables bool
 	// tenantCount, if not zero, adds tenants to the workload, and makes the row caches smaller than their rows.
@@ -83,6 +85,14 @@ var layouts = map[string]layout{
 		storeCount: 6, replicaCount: 3, partitionCount: 2, hasDeadlines: true,
 		initFlags:   []string{"--split-keys", splitKeys},
 		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition, setReplicas, restartUnderFastClocks},
+	},
+	"bulk": {
+		storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: shortLogFlags, hasBulkLoads: true,
+		extraFaults: []Fault{crashLoader, crashLoader, crashLoader, loseStorage},
+	},
+	"bulk-sharded": {
+		storeCount: 6, replicaCount: 3, partitionCount: 1, hasBulkLoads: true,
+		extraFaults: []Fault{crashLoader, crashLoader, loseStorage, splitLoadedRange, splitLoadedRange, setReplicas},
 	},
 	"archive": {
 		storeCount: 3, replicaCount: 3, partitionCount: 1, hasArchive: true, storeFlags: longFeedFlags,

@@ -113,8 +113,13 @@ func (c *Cluster) runScenario(faults []Fault, seed uint64) {
 	// With a generator of their own, the rounds depend on the seed and the faults, but not on the product's code.
 	random := rand.New(rand.NewPCG(seed, 0))
 	for range roundCount {
-		c.runRound(c.pickFaults(faults, random))
+		if c.layout.hasBulkLoads {
+			c.runRoundWithLoad(c.pickFaults(faults, random))
+		} else {
+			c.runRound(c.pickFaults(faults, random))
+		}
 	}
+	c.deleteLoads()
 	stopWorkload()
 	stopLogins()
 	process.SetPreemption(0, 0)
@@ -148,7 +153,7 @@ func (c *Cluster) checkHistory() {
 		c.trace.Record("call", operation.ID, fmt.Append(nil, operation.Start, operation.End, operation.ErrorText))
 	}
 	report := history.Check(operations, history.Options{
-		MaxCallDuration: maxCallDuration, ClockSteps: c.clockSteps, Pauses: c.pauses,
+		MaxCallDuration: maxCallDuration, ClockSteps: c.clockSteps, Pauses: c.pauses, HasOtherWriters: c.layout.hasBulkLoads,
 	})
 	c.result.OperationCount, c.result.CommitCount = report.OperationCount, report.StatusCounts[history.Committed]
 	if len(report.Violations) > 0 {

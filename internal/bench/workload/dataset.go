@@ -18,18 +18,22 @@ import (
 const (
 	// ItemsPerPlayer is the number of keys that a player starts with.
 	ItemsPerPlayer = 10
-	// MaxPlayerCount is what the eight digits in a key allow.
-	MaxPlayerCount = len(leadingDigits) * leadingDigitValue
+	// MaxPlayerCount is within what the eight digits in a key allow.
+	MaxPlayerCount = 2_000_000_000
+	// RowFormat changes with the rows of GenerateRows, so that no load is resumed with others.
+	RowFormat = 1
 	// ValueBytes is the length of a value, except in the mixed workload.
 	ValueBytes = 100
 	// CounterCount is the number of counters of the hotkey workload.
 	CounterCount = 1000
 )
 
-// The first digit of a player's number continues with letters, which keeps the keys' order and length.
+// The first digit of a player's number continues with letters, which keeps the keys' order and length. From
+// shortPlayerCount on it is a lowercase letter, and the next two digits have the letters of leadingDigits too.
 const (
 	leadingDigits     = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ"
 	leadingDigitValue = 10_000_000
+	shortPlayerCount  = len(leadingDigits) * leadingDigitValue
 )
 
 // A value is a counter, a checksum, and random bytes up to the constant bytes that form the second
@@ -102,6 +106,12 @@ func appendDigits(buffer []byte, number, width int) []byte {
 
 // AppendPlayerPrefix appends "player/%08d/". player must be below MaxPlayerCount.
 func AppendPlayerPrefix(buffer []byte, player int) []byte {
+	if excess := player - shortPlayerCount; excess >= 0 {
+		const base, decimalValue = len(leadingDigits), 100_000
+		high := excess / decimalValue
+		buffer = append(append(buffer, "player/"...), byte('a'+high/base/base), leadingDigits[high/base%base], leadingDigits[high%base])
+		return append(appendDigits(buffer, excess%decimalValue, 5), '/')
+	}
 	buffer = append(append(buffer, "player/"...), leadingDigits[player/leadingDigitValue])
 	return append(appendDigits(buffer, player%leadingDigitValue, 7), '/')
 }
@@ -164,21 +174,38 @@ func ParseValue(key, value []byte) (uint64, error) {
 // its arguments.
 func GenerateRows(first, end int, emit func(key, value []byte)) {
 	const maxKeyBytes = len("player/00000000/item/0")
-	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	buffer := make([]byte, 0, (end-first)*ItemsPerPlayer*(maxKeyBytes+ValueBytes)+8)
+	var generator RowGenerator
+	buffer := make([]byte, 0, (end-first)*ItemsPerPlayer*(maxKeyBytes+ValueBytes))
 	for player := first; player < end; player++ {
-		var sum uint64
-		for item := range uint64(ItemsPerPlayer) {
-			counter := random.Uint64()
-			if item == ItemsPerPlayer-1 {
-				counter = -sum
-			}
-			sum += counter
-			key := appendItemKey(buffer, player, item)
-			value := appendValue(key[len(key):], key, counter, ValueBytes, random)
-			buffer = value[len(value):]
-			emit(slices.Clip(key), slices.Clip(value))
+		generator.GeneratePlayer(player, func(key, value []byte) {
+			row := append(append(buffer, key...), value...)
+			buffer = row[len(row):]
+			emit(slices.Clip(row[:len(key)]), slices.Clip(row[len(key):]))
+		})
+	}
+}
+
+// RowGenerator has the reusable memory of GeneratePlayer. The zero value is ready for use.
+type RowGenerator struct {
+	source     rand.PCG
+	key, value []byte
+}
+
+// GeneratePlayer is GenerateRows for one player, but reuses the arguments of emit. The rows depend only on player, because
+// the copies of a bulk load can get them from different attempts.
+func (g *RowGenerator) GeneratePlayer(player int, emit func(key, value []byte)) {
+	g.source.Seed(uint64(player), RowFormat)
+	random := rand.New(&g.source)
+	var sum uint64
+	for item := range uint64(ItemsPerPlayer) {
+		counter := random.Uint64()
+		if item == ItemsPerPlayer-1 {
+			counter = -sum
 		}
+		sum += counter
+		g.key = appendItemKey(g.key[:0], player, item)
+		g.value = appendValue(g.value[:0], g.key, counter, ValueBytes, random)
+		emit(g.key, g.value)
 	}
 }
 

@@ -279,8 +279,10 @@ func BenchmarkTrade(b *testing.B) {
 
 func TestPlayerPrefixesKeepOrderBeyondEightDigits(t *testing.T) {
 	var prefixes []string
-	for _, player := range []int{0, 99_999_999, 100_000_000, MaxPlayerCount - 1} {
+	for _, player := range []int{0, 99_999_999, 100_000_000, shortPlayerCount - 1, shortPlayerCount, MaxPlayerCount - 1} {
 		prefixes = append(prefixes, string(AppendPlayerPrefix(nil, player)))
 	}
-	require.Equal(t, []string{"player/00000000/", "player/99999999/", "player/A0000000/", "player/Z9999999/"}, prefixes)
+	require.Equal(t, []string{
+		"player/00000000/", "player/99999999/", "player/A0000000/", "player/Z9999999/", "player/a0000000/", "player/mNJ99999/",
+	}, prefixes)
 }

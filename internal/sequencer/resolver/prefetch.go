@@ -95,7 +95,8 @@ func (r *Resolver) PlanPrefetch(b *Batch) []*pb.ReadRequest {
 	r.planValueReads(b, true)
 	b.hasPlannedRound = true
 	for _, request := range b.requests {
-		request.MinSequence = new(r.sequence - uint64(len(r.unacknowledged)))
+		// A value from before an activation would be stale on arrival.
+		request.MinSequence = new(max(r.sequence-uint64(len(r.unacknowledged)), r.bulkLoad.GetActivationSequence()))
 	}
 	return b.requests
 }

@@ -38,6 +38,10 @@ func (b *Backend) GetStatus(ctx context.Context) *pb.StoreStatus {
 	if decision.TransactionRefusal != nil {
 		status.Warnings = append(status.Warnings, "refusing transactions: "+decision.TransactionRefusal.Error())
 	}
+	if store.IsBulkLoadOpen(status.State.GetBulkLoad()) {
+		status.Warnings = append(status.Warnings, "a bulk load has not ended, so writes to its range are refused and no "+
+			"shard is balanced; if it was interrupted, repeat its command or run 'seqkv cluster abandon-load'")
+	}
 	status.Warnings = append(status.Warnings, b.clock.GetWarnings(b.name)...)
 	status.Warnings = append(status.Warnings, view.GetWarnings()...)
 	status.Warnings = status.Warnings[:min(len(status.Warnings), maxWarnings)]

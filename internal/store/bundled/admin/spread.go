@@ -38,10 +38,10 @@ func (c *Controller) ServeSpread(ctx context.Context, conn *wire.Conn, frame wir
 		return membership.ErrNotInitialized
 	}
 	next := layout.CloneVT()
-	switch phase := state.GetBulkLoad().GetRequestedPhase(); {
-	case phase == pb.BulkLoad_PHASE_STAGING:
+	switch state.GetBulkLoad().GetRequestedPhase() {
+	case pb.BulkLoad_PHASE_STAGING:
 		// Another process of the load has placed it.
-	case phase == pb.BulkLoad_PHASE_RESERVED || state.GetRestoring():
+	case pb.BulkLoad_PHASE_RESERVED:
 		isAvailable := c.config.Cluster.GetView().GetAvailability().CanTakeOver
 		if err := topology.PlanSpread(next, &request, c.config.MinShardBytes, isAvailable); err != nil {
 			return err

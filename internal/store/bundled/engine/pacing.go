@@ -116,9 +116,10 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 		return 0, ErrClosed
 	}
 	counter, isUrgent := compactionBytesCounter, e.sublevelCount.Load() >= urgentSublevels
-	if w.category == checkpointCategory || w.category == importCategory {
+	switch w.category {
+	case checkpointCategory, importCategory:
 		counter, isUrgent = checkpointBytesCounter, e.isUsageAbove(urgentPercent)
-	} else if w.category == bulkCategory {
+	case bulkCategory:
 		// Without commits there is no sync of the log to delay.
 		counter, isUrgent = checkpointBytesCounter, e.history.isIdle()
 	}

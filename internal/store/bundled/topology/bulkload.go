@@ -128,6 +128,11 @@ func KeepStagedCopies(next, earlier *clusterpb.Topology, load *pb.BulkLoad, repo
 		if len(leaving) > len(shard.Placement.Leaving) && (slices.ContainsFunc(shard.Placement.Members, isBehind) ||
 			(isStaging && GetRange(shard.Extent).Overlaps(store.GetBulkRange(load)))) {
 			shard.Placement.Leaving = slices.Clone(leaving)
+			for position, process := range earlier.Processes {
+				if slices.Contains(leaving, process.Name) && FindProcess(next, process.Name) == nil {
+					next.Processes = slices.Insert(next.Processes, min(position, len(next.Processes)), process.CloneVT())
+				}
+			}
 		}
 	}
 }

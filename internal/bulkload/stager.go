@@ -1,0 +1,268 @@
+package bulkload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/progress"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/admin"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/engine"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/bundled/transport"
+	"github.com/seqkv/seqkv/internal/timing"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// DefaultConcurrency is the number of runs in flight. Each takes up to 64 MiB of memory.
+	DefaultConcurrency = 16
+	// A chunk has chunkBytes of a table, or chunkDeadlines entries of the expiry index.
+	chunkBytes     = 256 << 10
+	chunkDeadlines = 1024
+	// stallTimeout is the time without progress after which a load fails. It can then be resumed.
+	stallTimeout = 3 * time.Minute
+	// minorityTimeout is the time without progress after which a load leaves the last copies to their repair. A copy is
+	// ready txn.SnapshotAge after its checkpoint.
+	minorityTimeout = 3 * txn.SnapshotAge
+	// chunkTimeout is how long a copy may delay the others by not reading.
+	chunkTimeout = 10 * time.Second
+)
+
+// Stager moves the rows of a Source to the copies of shards.
+type Stager struct {
+	endpoint *wire.Endpoint
+	operator *admin.Operator
+	source   *Source
+	options  Options
+}
+
+// Options configures a load.
+type Options struct {
+	// Concurrency is DefaultConcurrency if it is zero.
+	Concurrency int
+	Part        Part
+	// AllowsFeeds lets a load begin while a watch or an archiver is connected.
+	AllowsFeeds bool
+	// Progress gets lines or a bar with Description.
+	Progress    io.Writer
+	Description string
+}
+
+// NewStager returns a Stager for the cluster of the stores at addresses.
+func NewStager(endpoint *wire.Endpoint, addresses []string, source *Source, options Options) *Stager {
+	options.Concurrency = cmp.Or(options.Concurrency, DefaultConcurrency)
+	return &Stager{endpoint: endpoint, operator: admin.NewOperator(endpoint, addresses), source: source, options: options}
+}
+
+func (s *Stager) fetchTopology(ctx context.Context) (*clusterpb.Topology, error) {
+	description, err := s.operator.Describe(ctx)
+	if err == nil && description.Topology == nil {
+		err = membership.ErrNotInitialized
+	}
+	return description.GetTopology(), err
+}
+
+// permanentError is an error that no repetition resolves, whatever its cause.
+type permanentError struct{ error }
+
+func (e permanentError) Unwrap() error { return e.error }
+
+// pollUntil calls attempt until it returns nil or an error that cannot pass, or until timeout has passed since the start
+// or since it last reported progress.
+func pollUntil(ctx context.Context, timeout time.Duration, attempt func() (hasProgress bool, err error)) error {
+	for lastProgress := time.Now(); ; {
+		hasProgress, err := attempt()
+		if hasProgress {
+			lastProgress = time.Now()
+		}
+		isTransient := transport.IsRetryable(err) || errors.Is(err, context.DeadlineExceeded)
+		if _, isPermanent := errors.AsType[permanentError](err); isPermanent || !isTransient || time.Since(lastProgress) > timeout {
+			return err
+		} else if !wakeup.Sleep(ctx, timing.HeartbeatInterval) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// SpreadRange divides the range of the source, which is empty, over the stores, and waits for those moves.
+func (s *Stager) SpreadRange(ctx context.Context) error {
+	keyRange := s.source.GetRange()
+	keys, byteCount := s.source.listSplitKeys()
+	request := &clusterpb.SpreadRequest{
+		Range: &clusterpb.KeyRange{Start: keyRange.Start, End: keyRange.End}, SplitKeys: keys, ByteCount: uint64(byteCount),
+	}
+	var version uint64
+	if err := pollUntil(ctx, stallTimeout, func() (_ bool, err error) {
+		version, err = s.operator.Spread(ctx, request)
+		return false, err
+	}); err != nil {
+		return err
+	}
+	previousCount := 0
+	return pollUntil(ctx, stallTimeout, func() (bool, error) {
+		layout, err := s.fetchTopology(ctx)
+		if err != nil {
+			return false, err
+		}
+		movingCount := 0
+		for _, shard := range layout.Shards {
+			if len(shard.Placement.Leaving) > 0 && topology.GetRange(shard.Extent).Overlaps(keyRange) {
+				movingCount++
+			}
+		}
+		if layout.Version >= version && movingCount == 0 {
+			return true, nil
+		} else if previousCount == 0 && movingCount > 0 {
+			fmt.Fprintf(s.options.Progress, "%s: placing %d shards\n", s.options.Description, movingCount)
+		}
+		hasProgress := movingCount < previousCount
+		previousCount = movingCount
+		return hasProgress, txn.ErrUnavailable.Withf("%d shards of the range are still moving", movingCount)
+	})
+}
+
+// StageRows returns once a majority of the copies of each shard is ready with the rows of Options.Part. It sends only
+// what they lack. load is staging, and checkLoad returns an error once it may not be any more.
+func (s *Stager) StageRows(ctx context.Context, load *pb.BulkLoad, checkLoad func() error) error {
+	ranges, lastProgress := s.source.getPartRanges(s.options.Part), time.Now()
+	return pollUntil(ctx, stallTimeout, func() (bool, error) {
+		current, err := s.takeSurvey(ctx, load.Number, ranges)
+		if err = cmp.Or(err, checkLoad()); err != nil {
+			return false, err
+		}
+		hasProgress, err := s.sendRuns(ctx, load, current.planRuns(s.source))
+		if hasProgress {
+			lastProgress = time.Now()
+		}
+		if err = cmp.Or(err, current.checkMajority()); err == nil && !current.areAllMembersReady() &&
+			time.Since(lastProgress) < minorityTimeout {
+			err = txn.ErrUnavailable.Withf("some copies lack rows")
+		}
+		return hasProgress, err
+	})
+}
+
+// CheckAllParts returns nil if load may be activated.
+func (s *Stager) CheckAllParts(ctx context.Context, load *pb.BulkLoad) error {
+	current, err := s.takeSurvey(ctx, load.Number, txn.RangeSet{store.GetBulkRange(load)})
+	if err != nil {
+		return err
+	}
+	return current.checkMajority()
+}
+
+// sendRuns reports whether any store took a run. It fails only if the source does.
+func (s *Stager) sendRuns(ctx context.Context, load *pb.BulkLoad, runs []*run) (bool, error) {
+	var totalBytes int64
+	pending := make(chan *run, len(runs))
+	for _, r := range runs {
+		totalBytes += r.byteCount
+		pending <- r
+	}
+	close(pending)
+	if len(runs) == 0 {
+		return false, nil
+	}
+	advance, finish := progress.Start(s.options.Progress, s.options.Description, totalBytes, progress.Bytes)
+	var hasProgress atomic.Bool
+	workers, ctx := errgroup.WithContext(ctx)
+	for range min(s.options.Concurrency, len(runs)) {
+		workers.Go(func() error {
+			var builder engine.RunBuilder
+			for r := range pending {
+				if isTaken, err := s.sendRun(ctx, load, r, &builder); err != nil {
+					return err
+				} else if isTaken {
+					hasProgress.Store(true)
+					advance(int(r.byteCount))
+				}
+			}
+			return nil
+		})
+	}
+	err := workers.Wait()
+	if hasProgress.Load() {
+		finish()
+	}
+	return hasProgress.Load(), err
+}
+
+// sendRun reports whether any target took r.
+func (s *Stager) sendRun(ctx context.Context, load *pb.BulkLoad, r *run, builder *engine.RunBuilder) (bool, error) {
+	targets := slices.DeleteFunc(r.targets, func(h *holder) bool { return h.getError() != nil })
+	if len(targets) == 0 || ctx.Err() != nil {
+		return false, ctx.Err()
+	}
+	readErr := s.source.readRun(ctx, r, func(row *pb.Row) error {
+		row.Version = cmp.Or(row.Version, load.Version)
+		return builder.AddRow(row)
+	})
+	table, deadlines, err := builder.FinishRun()
+	if err = cmp.Or(readErr, err); err != nil {
+		return false, permanentError{err}
+	}
+	var chunks []*clusterpb.RunChunk
+	for part := range slices.Chunk(table, chunkBytes) {
+		chunks = append(chunks, &clusterpb.RunChunk{Table: part})
+	}
+	for part := range slices.Chunk(deadlines, chunkDeadlines) {
+		chunks = append(chunks, &clusterpb.RunChunk{Deadlines: part})
+	}
+	chunks = append(chunks, &clusterpb.RunChunk{IsLast: true, Checksum: xxh3.Hash(table)})
+	for _, chunk := range []*clusterpb.RunChunk{chunks[0], chunks[len(chunks)-1]} {
+		chunk.LoadNumber, chunk.Range = load.Number, &clusterpb.KeyRange{Start: r.keyRange.Start, End: r.keyRange.End}
+	}
+	var isTaken atomic.Bool
+	var sends sync.WaitGroup
+	for _, h := range targets {
+		sends.Go(func() {
+			if err := s.sendChunks(ctx, h.address, chunks); err != nil {
+				h.recordError(err)
+			} else {
+				isTaken.Store(true)
+			}
+		})
+	}
+	sends.Wait()
+	return isTaken.Load(), nil
+}
+
+func (s *Stager) sendChunks(ctx context.Context, address string, chunks []*clusterpb.RunChunk) error {
+	conn, err := transport.Dial(ctx, s.endpoint, address, timing.LinkTimeout)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Close)()
+	watchdog := time.AfterFunc(chunkTimeout, conn.Close)
+	defer watchdog.Stop()
+	for _, chunk := range chunks {
+		conn.Send(wire.Frame{Type: transport.TypeRun}, chunk)
+		if err := conn.WaitWritable(ctx); err != nil {
+			return err
+		}
+		watchdog.Reset(chunkTimeout)
+	}
+	watchdog.Stop()
+	reply, err := conn.ReceiveWithin(timing.TransferTimeout)
+	if err != nil {
+		return err
+	}
+	return reply.GetError()
+}
