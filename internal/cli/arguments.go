@@ -45,7 +45,8 @@ func checkMissingFlagValues(command *cobra.Command, arguments []string) error {
 		}
 		flag, value := arguments[index], arguments[index+1]
 		name, _, _ := strings.Cut(value, "=")
-		if findFlag(command, name) != nil {
+		// The value of --store-flag is a flag of another process.
+		if findFlag(command, name) != nil && !strings.HasSuffix(flag, "-flag") {
 			return fmt.Errorf("%s has no value before %.64s; if that is its value, write %[1]s=%.64[2]s", flag, value)
 		}
 		index++

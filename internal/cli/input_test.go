@@ -77,7 +77,7 @@ func TestFlagIsNotTakenForTheValueOfAnother(t *testing.T) {
 	assert.Contains(t, run("cluster status --tls-dir --insecure"), "--tls-dir has no value")
 	for _, line := range []string{
 		"put k v --idempotency-key=--ttl=30s", "put k v --idempotency-key --other", "put -- --idempotency-key --ttl=30s",
-		"put k v --json --ttl=30s",
+		"put k v --json --ttl=30s", "dev --store-flag --log-level=debug",
 	} {
 		assert.Contains(t, run(line), "--log-level is")
 	}
