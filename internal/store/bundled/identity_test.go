@@ -131,7 +131,7 @@ func TestFencedIdentitySurvivesARestart(t *testing.T) {
 	w, process := c.startWorkload(), c.processes[4]
 	c.waitUntil(func() error {
 		if err := decodeAsFormat1(process.config, datadir.IdentityFileName); !errors.Is(err, txn.ErrIncompatible) {
-			return fmt.Errorf("format 1 decoder returned %v for the identity file, expected INCOMPATIBLE", err)
+			return errors.Join(errors.New("a decoder of format 1 does not refuse the identity file as incompatible"), err)
 		}
 		return nil
 	})
