@@ -64,6 +64,7 @@ var layouts = map[string]layout{
 	"relays": {storeCount: 3, replicaCount: 3, partitionCount: 1, hasRelays: true, mayPreferNode: true, hasDeadlines: true},
 	"relays-sharded": {
 		storeCount: 7, replicaCount: 3, partitionCount: 1, hasRelays: true, hasArchive: true,
+		storeFlags:  []string{"--relay-stores", "3"},
 		initFlags:   []string{"--dedicated-log", "--split-keys", splitKeys},
 		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition},
 	},
