@@ -18,7 +18,7 @@ fi
 ip link set lo up
 mkdir "$DIRECTORY"
 pids=()
-trap 'kill -KILL "${pids[@]}"; wait 2>/dev/null; rm -rf "$DIRECTORY/data"' EXIT
+trap 'kill -KILL $(jobs -pr); wait 2>/dev/null; rm -rf "$DIRECTORY/data"' EXIT
 
 addresses=$(seq -s, -f '127.0.0.1:%g' "$first_port" $((first_port + store_count - 1)))
 for ((index = 0; index < store_count; index++)); do

@@ -18,6 +18,9 @@ const (
 	bulkSegmentBytes = 1024
 	// minBytesPerSecond keeps one queued packet on an idle link from counting as a long queue.
 	minBytesPerSecond = 1 << 20
+	// maxMeasuredConns limits the system calls of one measurement. The order of a map selects other connections each
+	// time, and their counters cover the calls that omitted them.
+	maxMeasuredConns = 128
 )
 
 // Indexes of socketCounters.segments.
@@ -112,7 +115,11 @@ func (m *LinkMeter) MeasureStats(now time.Time) LinkStats {
 	}
 	current := make(map[*Conn]socketCounters, len(m.previous))
 	var sentBytes, queuedBytes float64
-	for _, conn := range m.endpoint.conns.listConns(m.peerName) {
+	for index, conn := range m.endpoint.conns.listConns(m.peerName) {
+		if previous, isKnown := m.previous[conn]; isKnown && index >= maxMeasuredConns {
+			current[conn] = previous
+			continue
+		}
 		counters, err := readSocketCounters(conn.socket.Conn)
 		if err != nil {
 			continue

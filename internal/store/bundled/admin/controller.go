@@ -68,7 +68,7 @@ func (c *Controller) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	var leader *leaderState
-	for wakeup.SleepUntilTick(ctx, timing.HeartbeatInterval) {
+	for wakeup.SleepUntilTick(ctx, max(timing.HeartbeatInterval, c.config.Cluster.GetView().GetPollInterval())) {
 		view := c.config.Cluster.GetView()
 		if !view.GetLeader(0).IsLocal {
 			leader = nil

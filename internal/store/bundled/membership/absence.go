@@ -17,6 +17,9 @@ func (m *absenceMeter) listLost(v *View, now time.Time, lossDelay time.Duration)
 	// The limit keeps a pause of this process from counting as the absence of its peers.
 	elapsed, previous := min(now.Sub(m.lastUpdate), timing.StallTimeout), m.durations
 	m.lastUpdate, m.durations = now, map[string]time.Duration{}
+	if v.AreAllLive() {
+		return nil
+	}
 	for _, process := range v.Topology.Processes {
 		if name := process.Name; !v.IsLive(name) {
 			if m.durations[name] = previous[name] + elapsed; m.durations[name] >= lossDelay {

@@ -8,12 +8,17 @@ import (
 	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/codec"
-	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // Each replica of partition 0 hears every process, and adds the reports that have changed significantly to its own. It
 // needs neither a leader nor a quorum for that. A process is live while any live replica forwards it as live.
 // See journal/report-digests.md.
+
+const (
+	// A measurement has changed significantly if it differs by a quarter, and by its tolerance.
+	lagTolerance   = TickInterval / 2
+	queueTolerance = 10 * time.Millisecond
+)
 
 // digestEntry is the last significant report of one process.
 type digestEntry struct {
@@ -109,20 +114,19 @@ func (e *digestEntry) encode(hasExtents bool) []byte {
 // clearMeasurements keeps is significant. Only the holders of partitions act on the exact measurements, and they get
 // every report directly.
 func differsSignificantly(previous, next *clusterpb.Report) bool {
-	differs := func(getMicroseconds func(*clusterpb.Report) int64, tolerance time.Duration) bool {
-		low, high := getMicroseconds(previous), getMicroseconds(next)
-		low, high = min(low, high), max(low, high)
-		return high-low > max(tolerance.Microseconds(), high/4)
-	}
-	if differs((*clusterpb.Report).GetLag, TickInterval/2) ||
-		differs((*clusterpb.Report).GetDelay, health.DelayTolerance) ||
-		differs((*clusterpb.Report).GetReadLatency, health.DelayTolerance) ||
-		differs((*clusterpb.Report).GetCpuDelay, health.DelayTolerance) ||
-		differs((*clusterpb.Report).GetMissDelay, health.DelayTolerance) ||
-		differs((*clusterpb.Report).GetTableReadLatency, timing.TickInterval) {
-		return true
-	}
-	return !clearMeasurements(previous.CloneVT()).EqualVT(clearMeasurements(next.CloneVT()))
+	return differsBy(previous.Lag, next.Lag, lagTolerance) ||
+		differsBy(previous.CpuDelay, next.CpuDelay, queueTolerance) ||
+		differsBy(previous.MissDelay, next.MissDelay, queueTolerance) ||
+		differsBy(previous.TableReadLatency, next.TableReadLatency, queueTolerance) ||
+		differsBy(previous.Delay, next.Delay, health.DelayTolerance) ||
+		differsBy(previous.ReadLatency, next.ReadLatency, health.DelayTolerance) ||
+		!clearMeasurements(previous.CloneVT()).EqualVT(clearMeasurements(next.CloneVT()))
+}
+
+// differsBy compares two durations in microseconds.
+func differsBy(first, second int64, tolerance time.Duration) bool {
+	low, high := min(first, second), max(first, second)
+	return high-low > max(tolerance.Microseconds(), high/4)
 }
 
 // clearMeasurements reduces the fields of report that change all the time to whether they are zero, or clears them.

@@ -122,13 +122,17 @@ func (t *Tracker) AddLatencyToReport(report *clusterpb.Report, now time.Time) {
 	view := t.GetView()
 	var linkDelays, medianDelays []time.Duration
 	stores := []health.Store{{}}
-	for name, p := range view.Peers {
-		if view.IsLive(name) {
-			stores = append(stores, view.describeStore(view.Reports[name]))
+	if view.plan != nil {
+		for _, process := range view.plan.comparable {
+			if peer := view.Reports[process.Name]; peer != nil {
+				stores = append(stores, view.describeStore(peer))
+			}
 		}
-		if view.IsLive(name) && p.links.Load() != nil {
-			linkDelays = append(linkDelays, time.Duration(p.delay.Load()))
-			medianDelays = append(medianDelays, time.Duration(p.medianDelay.Load()))
+		for _, process := range view.plan.direct {
+			if p := view.Peers[process.Name]; p != nil && view.IsLive(process.Name) {
+				linkDelays = append(linkDelays, time.Duration(p.delay.Load()))
+				medianDelays = append(medianDelays, time.Duration(p.medianDelay.Load()))
+			}
 		}
 	}
 	report.Delay = health.GetLowerMedian(linkDelays).Microseconds()
@@ -151,7 +155,7 @@ func (t *Tracker) AddLatencyToReport(report *clusterpb.Report, now time.Time) {
 
 func (v *View) describeStore(report *clusterpb.Report) health.Store {
 	store := health.Store{Name: report.Name, Delay: GetDelay(report)}
-	if report.Lag != LagReplaying && !v.processes[report.Name].GetIsLogOnly() {
+	if report.Lag != LagReplaying && !v.plan.getProcess(report.Name).GetIsLogOnly() {
 		store.ServesReads, store.Lag = true, time.Duration(report.Lag)*time.Microsecond
 		store.ReadLatency = time.Duration(report.ReadLatency) * time.Microsecond
 	}

@@ -15,6 +15,10 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
+// pacedTicksPerMeasurement spaces the measurements of the sockets to a peer with paced reports. Each takes a system call
+// per socket, and a log replica has thousands.
+const pacedTicksPerMeasurement = 4
+
 // runSubscription keeps the links to p open until ctx ends.
 func (t *Tracker) runSubscription(ctx context.Context, p *Peer) {
 	for delay := time.Duration(0); wakeup.Sleep(ctx, delay); {
@@ -61,10 +65,14 @@ func (t *Tracker) connectPeer(ctx context.Context, p *Peer) error {
 	linkMeter := t.config.Endpoint.NewLinkMeter(links[LinkControl].Peer.Name)
 	// Several checks in a row, because after a pause of this process the reports are still unread.
 	silentTime, interval := time.Duration(0), timing.HeartbeatInterval
-	for silentTime <= timing.LinkTimeout/4 && wakeup.SleepUntilTick(ctx, interval) {
+	var stats wire.LinkStats
+	for tick := 0; silentTime <= timing.LinkTimeout/4 && wakeup.SleepUntilTick(ctx, interval); tick++ {
 		// An observer reports no delay.
 		if t.observer == nil {
-			meter.tick(links[LinkControl], linkMeter.MeasureStats(time.Now()), interval)
+			if interval == timing.HeartbeatInterval || tick%pacedTicksPerMeasurement == 0 {
+				stats = linkMeter.MeasureStats(time.Now())
+			}
+			meter.tick(links[LinkControl], stats, interval)
 		}
 		silentTime += interval
 		if last := p.report.Load(); last != nil {
@@ -100,8 +108,11 @@ func (t *Tracker) receiveReport(p *Peer, meter *roundTripMeter, conn *wire.Conn,
 		table = previous.digest
 	}
 	table, hasUrgentChange := table.applyDigest(report.Digest)
+	hasChange := report.Digest.GetIsComplete() || len(report.Digest.GetReports()) > 0
 	report.Topology, report.Digest = nil, nil
-	p.setReport(report, table)
+	if p.setReport(report, table); hasChange {
+		t.forwardedChangeCount.Add(1)
+	}
 	if !wasLive || (hasUrgentChange && !report.IsPaced) || affectsRouting(previous.Report, report) {
 		t.config.OnChange()
 	}

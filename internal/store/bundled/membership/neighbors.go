@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"hash/crc32"
 	"maps"
 	"slices"
 	"time"
@@ -21,6 +20,8 @@ const (
 	// Of more seeds, rotatingSeedCount are tried for seedInterval each, beside those that have connected to this process.
 	rotatingSeedCount = 2
 	seedInterval      = timing.AttemptTimeout
+	// maxComparedStores limits linkPlan.comparable.
+	maxComparedStores = 32
 	// roleChangeTimeout is the time for which the former source of a peer's reports counts beside the new one.
 	roleChangeTimeout = timing.AttemptTimeout
 )
@@ -32,10 +33,16 @@ type linkPlan struct {
 	processes map[string]*clusterpb.Process
 	// partitionHolders and shardHolders are sets of names.
 	partitionHolders, shardHolders map[string]bool
+	// direct has the neighbors and this process, and forwarded the others.
+	direct, forwarded []*clusterpb.Process
+	// comparable has the first processes with the role of this one, against which its delays are measured.
+	comparable []*clusterpb.Process
 	// fallbackAddresses are the seeds and the processes that are no neighbors.
 	fallbackAddresses []string
-	// isNeighborOfAll and isStorageOnly describe this process.
-	isNeighborOfAll, isStorageOnly bool
+	// isSharded is View.IsSharded. The remaining fields describe this process.
+	isSharded                                       bool
+	rank                                            int
+	isNeighborOfAll, isStorageOnly, forwardsReports bool
 }
 
 // getPlan returns the plan for layout.
@@ -49,6 +56,7 @@ func (t *Tracker) getPlan(layout *clusterpb.Topology) *linkPlan {
 	}
 	if layout != nil {
 		plan.partitionHolders = topology.ListPartitionHolders(layout)
+		plan.forwardsReports = layout.UsesDigests && topology.IsHolder(layout.Partitions[0].Placement, t.name)
 	}
 	plan.isNeighborOfAll = !layout.GetUsesDigests() || plan.partitionHolders[t.name]
 	for _, shard := range layout.GetShards() {
@@ -57,20 +65,47 @@ func (t *Tracker) getPlan(layout *clusterpb.Topology) *linkPlan {
 		}
 	}
 	storeNames, addresses := make(map[string]string), slices.Clone(t.config.Seeds)
-	for _, process := range layout.GetProcesses() {
+	shardProcessCount := 0
+	for rank, process := range layout.GetProcesses() {
 		plan.processes[process.Name], storeNames[process.Address] = process, process.Name
-		if !plan.isNeighbor(process.Name) {
-			addresses = append(addresses, process.Address)
+		if process.Name == t.name {
+			plan.rank = rank
+		} else if process.IsStorageOnly == plan.isStorageOnly &&
+			(len(plan.comparable) < maxComparedStores || !layout.UsesDigests) {
+			plan.comparable = append(plan.comparable, process)
 		}
+		if process.Name == t.name || plan.isNeighbor(process.Name) {
+			plan.direct = append(plan.direct, process)
+		} else {
+			plan.forwarded, addresses = append(plan.forwarded, process), append(addresses, process.Address)
+		}
+		if !process.IsLogOnly {
+			shardProcessCount++
+		}
+	}
+	if plan.isSharded = shardProcessCount > int(layout.GetReplicaCount()); t.observer != nil && layout != nil {
+		plan.rank = t.getObserverRank(layout)
 	}
 	slices.Sort(addresses)
 	plan.fallbackAddresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool {
 		return address == t.config.Address
 	})
 	t.config.Endpoint.SetStoreNames(storeNames)
-	t.digest.removeOthers(plan.processes)
+	if plan.forwardsReports {
+		t.digest.removeOthers(plan.processes)
+	} else {
+		t.digest.removeOthers(nil)
+	}
 	t.plan = plan
 	return plan
+}
+
+// getProcess returns nil if p is nil or has no process with name.
+func (p *linkPlan) getProcess(name string) *clusterpb.Process {
+	if p == nil {
+		return nil
+	}
+	return p.processes[name]
 }
 
 func (p *linkPlan) isNeighbor(name string) bool { return p.isNeighborOfAll || p.partitionHolders[name] }
@@ -155,7 +190,7 @@ func (t *Tracker) selectSeeds(addresses []string, now time.Time) []string {
 		_, isSeed := slices.BinarySearch(addresses, address)
 		return !isSeed
 	})
-	first := int(crc32.ChecksumIEEE([]byte(t.config.Endpoint.Name))>>1) + int(now.Sub(t.startTime)/seedInterval)
+	first := int(t.getNameHash()>>1) + int(now.Sub(t.startTime)/seedInterval)
 	for index := range rotatingSeedCount {
 		selected = append(selected, addresses[(first+index*len(addresses)/rotatingSeedCount)%len(addresses)])
 	}
@@ -183,48 +218,4 @@ func (t *Tracker) setSubscription(p *Peer, kind subscriptionKind, now time.Time)
 		ctx, p.unsubscribe = context.WithCancel(p.ctx)
 		t.tasks.Go(func() { t.runSubscription(ctx, p) })
 	}
-}
-
-// listDigestTables returns the digests of the live holders of partition 0.
-func (t *Tracker) listDigestTables(plan *linkPlan) (tables []digestTable) {
-	for _, name := range topology.GetHolders(plan.layout.Partitions[0].Placement) {
-		if t.isPeerLive(name) {
-			if received := t.peers[plan.processes[name].Address].report.Load(); received.Name == name && received.digest != nil {
-				tables = append(tables, received.digest)
-			}
-		}
-	}
-	return tables
-}
-
-// selectReport returns the last report of p, which is the process with name, or nil. It has an arrival time only if
-// p has sent it to this process.
-func (t *Tracker) selectReport(
-	plan *linkPlan, tables []digestTable, p *Peer, name string, now time.Time,
-) (selected receivedReport, isLive bool) {
-	direct, forwarded := p.report.Load(), findForwarded(tables, name)
-	hasDirect, isNeighbor := direct != nil && direct.Name == name, plan.isNeighbor(name)
-	if hasDirect && !p.isSeed && (isNeighbor || p.unsubscribe != nil) {
-		selected, isLive = *direct, p.isLive()
-		if plan.layout.UsesDigests {
-			t.digest.observeReport(direct.Report, isLive && isNeighbor)
-		}
-	} else if last := t.digest.entries[name]; last != nil {
-		t.digest.observeReport(last.received, false)
-	}
-	isForwarded := forwarded.GetIsLive() && (!isNeighbor || (!isLive && now.Before(p.forwardingEnd)))
-	if isForwarded && !isLive && p.GetName() != name {
-		p.name.Store(&name)
-	}
-	// A process that is being replaced may share p with its successor.
-	if p.GetName() == name {
-		// A store that takes nodes, and an observer, must be able to turn to any copy at once.
-		p.readLink.setPlan(isForwarded, !plan.isStorageOnly && plan.shardHolders[name])
-	}
-	if isForwarded && !isLive {
-		return receivedReport{Report: forwarded.Report}, !p.readLink.hasFailed.Load()
-	} else if selected.Report == nil {
-		selected.Report = forwarded.GetReport()
-	}
-	return selected, isLive
 }

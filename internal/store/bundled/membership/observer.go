@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"hash/crc32"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -64,7 +63,7 @@ func (t *Tracker) RunObserver(ctx context.Context) {
 
 // getObserverRank spreads the observers over the ranks of layout, and so over the read groups and the partitions.
 func (t *Tracker) getObserverRank(layout *clusterpb.Topology) int {
-	return int(crc32.ChecksumIEEE([]byte(t.config.Endpoint.Name)) % uint32(len(layout.Processes)))
+	return int(t.getNameHash() % uint32(len(layout.Processes)))
 }
 
 // estimateStoreTime returns the latest cluster time of a live peer, or zero.

@@ -40,7 +40,7 @@ func (f *readFaults) update(view *View, report *clusterpb.Report, now time.Time)
 	hasBetterPeer := false
 	var peerLatencies []time.Duration
 	for name, peer := range view.Reports {
-		if name == report.Name || !IsReady(peer) || view.processes[name].GetIsLogOnly() {
+		if name == report.Name || !IsReady(peer) || view.plan.getProcess(name).GetIsLogOnly() {
 			continue
 		}
 		hasBetterPeer = hasBetterPeer || (peer.TopologyVersion == report.TopologyVersion &&
@@ -57,7 +57,7 @@ func (f *readFaults) update(view *View, report *clusterpb.Report, now time.Time)
 }
 
 func (v *View) countUnreachableShards() (count uint32) {
-	if len(v.Reports) == len(v.processes) {
+	if v.plan != nil && v.AreAllLive() {
 		return 0
 	}
 	for _, shard := range v.Topology.GetShards() {

@@ -61,7 +61,7 @@ func (t *Tracker) runReadLink(ctx context.Context, p *Peer) {
 	l := &p.readLink
 	for ctx.Err() == nil {
 		if !l.isPossible.Load() || (!l.isPlanned.Load() && !l.isUsed.Load() && !l.hasFailed.Load()) {
-			l.hasFailed.Store(false)
+			t.setReadLinkFailure(l, false)
 			select {
 			case <-l.signal:
 			case <-ctx.Done():
@@ -83,6 +83,7 @@ func (t *Tracker) setReadLinkFailure(l *readLink, hasFailed bool) bool {
 	if l.hasFailed.Swap(hasFailed) == hasFailed {
 		return false
 	}
+	t.forwardedChangeCount.Add(1)
 	t.config.OnChange()
 	return true
 }

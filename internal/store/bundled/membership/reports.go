@@ -6,9 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/codec"
-	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -49,9 +50,16 @@ func isUrgent(previous, next *clusterpb.Report) bool {
 	return affectsRouting(previous, next) || previous.Readiness != next.Readiness
 }
 
+// isRenewal reports whether nodes would act on next as on previous.
+func isRenewal(previous, next *pb.State) bool {
+	return store.IsEquivalentView(&pb.View{State: previous}, &pb.View{State: next})
+}
+
 // subscriber is what one connection has been sent.
 type subscriber struct {
-	lastSendTime                   time.Time
+	// lastSendTime is on the phase clock, plus offset. The offsets spread the paced reports of a log replica over its ticks.
+	lastSendTime, offset           time.Duration
+	hasReport                      bool
 	topologyVersion, digestVersion uint64
 }
 
@@ -64,7 +72,7 @@ type subscriberSet struct {
 // Subscribe makes conn receive this process's reports until Unsubscribe.
 func (t *Tracker) Subscribe(conn *wire.Conn) {
 	t.subscribers.mutex.Lock()
-	t.subscribers.byConn[conn] = &subscriber{}
+	t.subscribers.byConn[conn] = &subscriber{offset: time.Duration(len(t.subscribers.byConn)) * TickInterval}
 	t.subscribers.mutex.Unlock()
 	t.config.OnChange()
 }
@@ -97,8 +105,9 @@ func (t *Tracker) PublishReport(now time.Time, report *clusterpb.Report, layout 
 		slog.Info("store health changed", "health", report.Health)
 	}
 	hasUrgentChange := isUrgent(previous, report) || report.TopologyVersion != previous.TopologyVersion
-	hasChange := report.Health != previous.Health || report.State.GetUpdateCount() != previous.State.GetUpdateCount()
-	forwardsReports := layout.GetUsesDigests() && topology.IsHolder(layout.Partitions[0].Placement, t.name)
+	hasUpdate := report.State.GetUpdateCount() != previous.State.GetUpdateCount()
+	hasChange := report.Health != previous.Health ||
+		(hasUpdate && (!layout.GetUsesDigests() || !isRenewal(previous.State, report.State)))
 	var body []byte
 	var reportBytes int
 	t.subscribers.mutex.Lock()
@@ -106,10 +115,13 @@ func (t *Tracker) PublishReport(now time.Time, report *clusterpb.Report, layout 
 	for conn, s := range t.subscribers.byConn {
 		name := conn.Peer.Name
 		isPaced := plan.isStorageOnly || plan.processes[name].GetIsStorageOnly()
-		interval := getReportInterval(isPaced).Nanoseconds()
-		isDue := hasUrgentChange || now.UnixNano()/interval != s.lastSendTime.UnixNano()/interval ||
-			now.Sub(s.lastSendTime).Nanoseconds() >= interval ||
-			(!isPaced && (hasChange || (forwardsReports && s.digestVersion < t.digest.urgentVersion)))
+		interval, sendTime := getReportInterval(isPaced), t.readPhaseClock(now)
+		if isPaced && !plan.isStorageOnly {
+			sendTime += s.offset
+		}
+		isDue := !s.hasReport || hasUrgentChange || sendTime/interval != s.lastSendTime/interval ||
+			(hasUpdate && plan.partitionHolders[name]) ||
+			(!isPaced && (hasChange || (plan.forwardsReports && s.digestVersion < t.digest.urgentVersion)))
 		if !isDue || conn.GetBacklogBytes() > maxReportBacklogBytes {
 			continue
 		}
@@ -120,8 +132,8 @@ func (t *Tracker) PublishReport(now time.Time, report *clusterpb.Report, layout 
 				&clusterpb.Report{Time: reading.Time, SteadyDuration: reading.Steady.Microseconds()})
 			reportBytes = len(body)
 		}
-		body, s.lastSendTime = body[:reportBytes], now
-		if forwardsReports {
+		body, s.lastSendTime, s.hasReport = body[:reportBytes], sendTime, true
+		if plan.forwardsReports {
 			body, s.digestVersion = t.digest.appendChanges(body, s.digestVersion), t.digest.version
 		} else {
 			s.digestVersion = 0
@@ -143,7 +155,7 @@ func (t *Tracker) needsTopology(view *View, name string, now time.Time) bool {
 	} else if last.TopologyVersion >= layout.Version {
 		return false
 	}
-	rank := slices.Index(layout.Processes, view.processes[name])
+	rank := slices.Index(layout.Processes, view.plan.getProcess(name))
 	members := layout.Partitions[0].Placement.Members
 	return members[rank%len(members)] == t.name || now.Sub(t.plan.startTime) >= topologyRepeatDelay ||
 		last.TopologyVersion+1 < layout.Version

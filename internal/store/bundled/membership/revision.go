@@ -2,8 +2,11 @@ package membership
 
 import (
 	"context"
+	"hash/crc32"
+	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -11,6 +14,8 @@ import (
 const (
 	// storageRevisionInterval is the least time between two revisions of one topology in a store without nodes.
 	storageRevisionInterval = time.Second
+	// maxRevisionAge limits the time for which anything that affectsShards omits can stay unnoticed.
+	maxRevisionAge = 10 * time.Second
 	// A process with digests rests for restFactor times the duration of a pass, up to timing.TickInterval, however many
 	// changes arrive.
 	restFactor = 4
@@ -18,35 +23,53 @@ const (
 
 // revisionCounter maintains View.Revision.
 type revisionCounter struct {
-	revision uint64
-	// lastTime is when revision last changed, and digestVersion the version of the digestSource at that time.
-	lastTime      time.Time
-	digestVersion uint64
-	// isDue says that the views have changed since lastTime.
-	isDue bool
+	// first is the first view of the current revision. It was built at startTime, and last compared at checkTime.
+	first                *View
+	startTime, checkTime time.Time
 }
 
-// update returns the revision of next, which follows previous. digestVersion covers the reports that are not forwarded.
-func (c *revisionCounter) update(previous, next *View, digestVersion uint64, now time.Time) uint64 {
-	hasUrgentChange := len(previous.Reports) != len(next.Reports) || len(previous.Lost) != len(next.Lost) ||
-		len(previous.replicaLags) != len(next.replicaLags) || previous.GetLeader(0) != next.GetLeader(0)
-	for name, report := range next.Reports {
-		if old := previous.Reports[name]; old != report {
-			hasUrgentChange = hasUrgentChange || old == nil || isUrgent(old, report)
-			c.isDue = c.isDue || (report.Time == 0 && report != next.Local)
-		}
-	}
-	c.isDue = c.isDue || hasUrgentChange || digestVersion != c.digestVersion
+// update sets the revision of next, which is otherwise complete and follows previous. hasSameForwarded says that their
+// forwarded reports are identical.
+func (c *revisionCounter) update(previous, next *View, hasSameForwarded bool, now time.Time) {
+	isChanged := c.first == nil || c.first.Topology != next.Topology || now.Sub(c.startTime) >= maxRevisionAge
 	interval := PacedReportInterval
 	if next.IsStorageOnly() {
 		interval = storageRevisionInterval
-	} else if hasUrgentChange {
-		interval = 0
+	} else if !isChanged && hasSameForwarded {
+		isChanged = differ(previous, next, next.plan.direct, isUrgent)
+	} else if !isChanged {
+		isChanged = differ(previous, next, next.Topology.Processes, isUrgent)
 	}
-	if previous.Topology != next.Topology || (c.isDue && now.Sub(c.lastTime) >= interval) {
-		*c = revisionCounter{revision: c.revision + 1, lastTime: now, digestVersion: digestVersion}
+	if !isChanged && now.Sub(c.checkTime) >= interval {
+		isChanged, c.checkTime = differ(c.first, next, next.Topology.Processes, affectsShards), now
 	}
-	return c.revision
+	if next.Revision = previous.Revision; isChanged {
+		next.Revision++
+		*c = revisionCounter{first: next, startTime: now, checkTime: now}
+	}
+}
+
+// differ reports whether two views of one topology differ in their conclusions, or in the report of one of processes.
+func differ(
+	previous, next *View, processes []*clusterpb.Process, isDifferent func(previous, next *clusterpb.Report) bool,
+) bool {
+	return len(previous.Lost) != len(next.Lost) || len(previous.replicaLags) != len(next.replicaLags) ||
+		!slices.Equal(previous.Leaders, next.Leaders) ||
+		slices.ContainsFunc(processes, func(process *clusterpb.Process) bool {
+			old, report := previous.Reports[process.Name], next.Reports[process.Name]
+			return old != report && (old == nil || report == nil || isDifferent(old, report))
+		})
+}
+
+// affectsShards reports whether the copies of the sender of next differ from those of previous, or their condition does.
+func affectsShards(previous, next *clusterpb.Report) bool {
+	return isUrgent(previous, next) || differsBy(previous.Lag, next.Lag, lagTolerance) ||
+		previous.TopologyVersion != next.TopologyVersion || IsSlow(previous) != IsSlow(next) ||
+		previous.HasSlowTables != next.HasSlowTables || previous.IsDiskFull != next.IsDiskFull ||
+		previous.IsDiskExhausted != next.IsDiskExhausted || previous.IsLogIndexFull != next.IsLogIndexFull ||
+		differsBy(previous.CpuDelay, next.CpuDelay, queueTolerance) ||
+		differsBy(previous.MissDelay, next.MissDelay, queueTolerance) || !previous.Loss.EqualVT(next.Loss) ||
+		!slices.EqualFunc(previous.Extents, next.Extents, (*clusterpb.Extent).EqualVT)
 }
 
 // HasSameRevision reports whether what was derived from the shards of other, which may be nil, still holds for v.
@@ -54,16 +77,32 @@ func (v *View) HasSameRevision(other *View) bool {
 	return other != nil && v.Revision != 0 && v.Revision == other.Revision
 }
 
+// GetPollInterval returns the period of the loops that wait for a change of the view.
+func (v *View) GetPollInterval() time.Duration {
+	if v.IsStorageOnly() {
+		return PacedReportInterval
+	}
+	return TickInterval
+}
+
+// readPhaseClock returns the time whose multiples of an interval are the ticks of this process. If the ticks of all
+// processes coincided, their reports would queue at the log replicas and lengthen the measured round trips.
+func (t *Tracker) readPhaseClock(now time.Time) time.Duration {
+	return now.Sub(t.startTime) + time.Duration(t.getNameHash())%PacedReportInterval
+}
+
+func (t *Tracker) getNameHash() uint32 { return crc32.ChecksumIEEE([]byte(t.config.Endpoint.Name)) }
+
 // AwaitNextPass returns when the next view is due, or after a notification on signal. It returns false once ctx has
 // ended. The goroutine of BuildView calls it.
 func (t *Tracker) AwaitNextPass(ctx context.Context, signal <-chan struct{}) bool {
-	view, interval, now := t.GetView(), TickInterval, time.Now()
-	if local := view.Local; view.IsStorageOnly() && local.Lag == 0 && !local.IsStopRequested &&
-		local.AppliedSequence >= t.GetState().GetSequence() {
-		interval = PacedReportInterval
+	view, now := t.GetView(), time.Now()
+	interval := view.GetPollInterval()
+	if view.Local.Lag != 0 || view.Local.IsStopRequested || view.Local.AppliedSequence < t.GetState().GetSequence() {
+		interval = TickInterval
 	}
 	restEnd := now.Add(min(restFactor*now.Sub(t.passStart), timing.TickInterval))
-	if wakeup.WaitUntilTick(ctx, signal, interval); view.Topology.GetUsesDigests() && time.Now().Before(restEnd) {
+	if wakeup.Wait(ctx, signal, interval-t.readPhaseClock(now)%interval); view.Topology.GetUsesDigests() && time.Now().Before(restEnd) {
 		wakeup.Sleep(ctx, time.Until(restEnd))
 	}
 	t.passStart = time.Now()

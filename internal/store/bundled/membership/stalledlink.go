@@ -42,7 +42,7 @@ func (t *Tracker) findStalledPeers(v *View, now time.Time) (names []string) {
 		suspected = append(suspected, report.StalledPeers...)
 	}
 	t.stallDetectors = make(map[*wire.Caller]*stallDetector, len(previous))
-	for _, process := range v.Topology.Processes {
+	for _, process := range v.plan.direct {
 		name, link := process.Name, v.Peers[process.Name].GetLink(LinkEnqueue)
 		if link == nil || process.IsStorageOnly {
 			continue
@@ -125,7 +125,7 @@ func (v *View) countStalledSenders(name string) (count, senderCount int) {
 		if slices.Contains(report.GetStalledPeers(), name) {
 			count++
 		}
-		if !v.processes[sender].GetIsStorageOnly() {
+		if !v.plan.getProcess(sender).GetIsStorageOnly() {
 			senderCount++
 		}
 	}

@@ -96,7 +96,7 @@ func (v *View) IsNeededForRebuild() bool {
 // of a log replica if one answers within timing.ResponseTimeout.
 func (t *Tracker) FetchExactView(ctx context.Context) *View {
 	view := t.GetView()
-	if !view.Topology.GetUsesDigests() || view.partitionHolders[t.name] {
+	if !view.Topology.GetUsesDigests() || view.plan.partitionHolders[t.name] {
 		return view
 	}
 	sources := view.FindSources(0)
@@ -113,7 +113,7 @@ func (t *Tracker) FetchExactView(ctx context.Context) *View {
 	exact := *view
 	exact.Reports = maps.Clone(view.Reports)
 	for _, report := range description.Reports {
-		if view.IsLive(report.Name) && report.Name != t.name && !view.partitionHolders[report.Name] {
+		if view.IsLive(report.Name) && report.Name != t.name && !view.plan.partitionHolders[report.Name] {
 			exact.Reports[report.Name] = report
 		}
 	}
@@ -123,6 +123,6 @@ func (t *Tracker) FetchExactView(ctx context.Context) *View {
 // hearsNoLogReplica reports whether this process depends on digests and gets none, so that it knows nothing of most
 // other processes.
 func (v *View) hearsNoLogReplica() bool {
-	return v.Topology.GetUsesDigests() && !v.partitionHolders[v.Local.Name] &&
+	return v.Topology.GetUsesDigests() && !v.plan.partitionHolders[v.Local.Name] &&
 		!slices.ContainsFunc(topology.GetHolders(v.Topology.Partitions[0].Placement), v.IsLive)
 }

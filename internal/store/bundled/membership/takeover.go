@@ -83,8 +83,11 @@ func (a Availability) isCopyCurrent(name string, shard *clusterpb.Shard) bool {
 
 // ListUnreachableNames returns the value of Report.UnreachableNames. With digests it has only holders of partitions.
 func (v *View) ListUnreachableNames() (names []string) {
+	if v.AreAllLive() {
+		return nil
+	}
 	for _, process := range v.Topology.GetProcesses() {
-		if !v.IsLive(process.Name) && (v.partitionHolders[process.Name] || !v.Topology.UsesDigests) {
+		if !v.IsLive(process.Name) && (!v.Topology.UsesDigests || v.plan.partitionHolders[process.Name]) {
 			names = append(names, process.Name)
 		}
 	}

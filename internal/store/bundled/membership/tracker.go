@@ -54,10 +54,12 @@ type Tracker struct {
 	states                    statePublisher
 	subscribers               subscriberSet
 	// inviterAddress is that of the last call of AcceptInvitation, or nil.
-	inviterAddress    atomic.Pointer[string]
-	isStopRequested   atomic.Bool
-	isShutdownStarted atomic.Bool
-	isLeaseAvoided    atomic.Bool
+	inviterAddress atomic.Pointer[string]
+	// forwardedChangeCount grows after each change of a digestTable or of readLink.hasFailed.
+	forwardedChangeCount atomic.Uint64
+	isStopRequested      atomic.Bool
+	isShutdownStarted    atomic.Bool
+	isLeaseAvoided       atomic.Bool
 
 	peers map[string]*Peer // By address.
 	// connectedPlan is plan once the subscriptions are exactly its neighbors, and otherwise nil.
@@ -65,6 +67,7 @@ type Tracker struct {
 	digest              digestSource
 	// passStart is when AwaitNextPass last returned.
 	passStart      time.Time
+	forwarded      forwardedPart
 	revisions      revisionCounter
 	stallDetectors map[*wire.Caller]*stallDetector
 	lastReport     *clusterpb.Report

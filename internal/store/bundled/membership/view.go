@@ -52,9 +52,8 @@ type View struct {
 	// in a mesh, where each view counts as changed.
 	Revision uint64
 
-	// processes and partitionHolders are those of the linkPlan.
-	processes        map[string]*clusterpb.Process
-	partitionHolders map[string]bool
+	// plan is that of Topology, or nil before initialization.
+	plan *linkPlan
 	// replicaLags has the current replicas that streams avoid.
 	replicaLags map[replicaKey]time.Duration
 	// stalledPeers is Report.StalledPeers.
@@ -68,55 +67,20 @@ func (t *Tracker) BuildView(
 	local *clusterpb.Report,
 	getKnownLeader func(partition uint32) consensus.Leader,
 ) *View {
-	count := len(layout.GetProcesses())
-	v := &View{
-		Topology: layout, Local: local, Peers: make(map[string]*Peer, count),
-		Reports: make(map[string]*clusterpb.Report, count), LastReports: make(map[string]*clusterpb.Report, count),
-	}
-	if t.observer == nil {
-		v.Reports[t.name], v.LastReports[t.name] = local, local
-	}
+	v := &View{Topology: layout, Local: local}
 	if layout == nil {
+		if t.observer == nil {
+			v.Reports, v.LastReports = map[string]*clusterpb.Report{t.name: local}, map[string]*clusterpb.Report{t.name: local}
+		}
 		return v
-	} else if t.observer != nil {
-		v.Rank = t.getObserverRank(layout)
 	}
-	now, plan, shardProcessCount := time.Now(), t.getPlan(layout), 0
-	v.processes, v.partitionHolders = plan.processes, plan.partitionHolders
-	reportTimes, tables := map[string]time.Time{t.name: now}, t.listDigestTables(plan)
-	for index, process := range layout.Processes {
-		if !process.IsLogOnly {
-			shardProcessCount++
-		}
-		name, p := process.Name, t.peers[process.Address]
-		if name == t.name {
-			v.Rank = index
-		} else if p != nil {
-			selected, isLive := t.selectReport(plan, tables, p, name, now)
-			if selected.Report == nil {
-				continue
-			}
-			if v.LastReports[name] = selected.Report; p.GetName() == name {
-				v.Peers[name] = p
-			}
-			if isLive && v.Peers[name] != nil {
-				v.Reports[name] = selected.Report
-			}
-			if plan.partitionHolders[name] {
-				reportTimes[name] = selected.time
-			}
-		}
-	}
-	if layout.UsesDigests {
-		if plan.processes[t.name] != nil {
-			t.digest.observeReport(local, true)
-		}
-		v.Revision = t.revisions.update(t.GetView(), v, t.digest.version, now)
-	}
+	now := time.Now()
+	v.plan = t.getPlan(layout)
+	v.Rank, v.IsSharded = v.plan.rank, v.plan.isSharded
+	reportTimes, hasSameForwarded := t.collectReports(v, now)
 	v.Lost = t.absences.listLost(v, now, t.config.LossDelay)
 	v.replicaLags = t.measureReplicaLags(v, now, reportTimes)
 	v.stalledPeers = t.findStalledPeers(v, now)
-	v.IsSharded = shardProcessCount > int(layout.ReplicaCount)
 	for index := range layout.Partitions {
 		v.Leaders = append(v.Leaders, v.findLeader(uint32(index), getKnownLeader(uint32(index))))
 	}
@@ -128,17 +92,24 @@ func (t *Tracker) BuildView(
 	}
 	silent := slices.DeleteFunc(slices.Clone(layout.Partitions[0].Placement.Members), v.IsLive)
 	v.IsQuorumUnreachable = !v.IsLive(v.Leaders[0].Name) && len(silent) >= topology.GetQuorum(layout)
+	if layout.UsesDigests {
+		t.revisions.update(t.GetView(), v, hasSameForwarded, now)
+	}
 	return v
 }
 
 // IsStorageOnly reports whether the topology gives this process no nodes and no partition.
-func (v *View) IsStorageOnly() bool { return v.processes[v.Local.GetName()].GetIsStorageOnly() }
+func (v *View) IsStorageOnly() bool { return v.plan != nil && v.plan.isStorageOnly }
 
 // IsLive reports whether name is this process or a peer that was live when v was built.
 func (v *View) IsLive(name string) bool { return v.Reports[name] != nil }
 
 // AreAllLive reports whether v has a topology and each of its processes is live.
 func (v *View) AreAllLive() bool {
+	if v.plan.getProcess(v.Local.GetName()) != nil || (v.plan != nil && v.Local.Name == "") {
+		// Reports has no other names.
+		return len(v.Reports) == len(v.plan.processes)
+	}
 	isAbsent := func(process *clusterpb.Process) bool { return !v.IsLive(process.Name) }
 	return v.Topology != nil && !slices.ContainsFunc(v.Topology.Processes, isAbsent)
 }
@@ -181,7 +152,7 @@ func (v *View) selectQueueLeader() Leader {
 		}
 		openCount++
 		if report := v.Reports[candidate.Name]; report != nil && !report.IsDiskFull && !v.isStalled(candidate.Name) &&
-			!v.processes[candidate.Name].GetIsLogOnly() {
+			!v.plan.getProcess(candidate.Name).GetIsLogOnly() {
 			if candidate.IsLocal {
 				return candidate
 			}

@@ -8,7 +8,6 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/timing"
@@ -99,7 +98,7 @@ func (d *Store) checkContinuity(batches []pb.Batch) error {
 
 // awaitNewHistory returns errNewHistory once the leader of the commit log prepares one, or has started one.
 func (d *Store) awaitNewHistory() error {
-	for cluster := d.config.Cluster; wakeup.SleepUntilTick(d.ctx, membership.TickInterval); {
+	for cluster := d.config.Cluster; wakeup.SleepUntilTick(d.ctx, cluster.GetView().GetPollInterval()); {
 		view := cluster.GetView()
 		if topology.FindReplicaReport(view.Reports[view.GetLeader(0).Name], 0).GetRecoveryObstacle() != "" ||
 			cluster.GetState().Recovery.GetBaseVersion() > d.recovery.GetBaseVersion() {

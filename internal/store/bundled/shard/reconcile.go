@@ -38,7 +38,13 @@ func (d *Store) reconcileCopies(isRefilling bool) error {
 	// idleView is that of the last pass if no copy was missing in it, and idleTime its time.
 	var idleView *membership.View
 	var idleTime time.Time
-	for wakeup.SleepUntilTick(d.ctx, membership.TickInterval) {
+	getPollInterval := func() time.Duration {
+		if idleView == nil {
+			return membership.TickInterval
+		}
+		return idleView.GetPollInterval()
+	}
+	for wakeup.SleepUntilTick(d.ctx, getPollInterval()) {
 		layout, view := cluster.GetTopology(), cluster.GetView()
 		if d.config.mayBeOutdated(layout) {
 			// The newer topology may assign what this one does not.

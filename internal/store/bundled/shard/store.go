@@ -16,7 +16,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/feed"
-	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
@@ -245,7 +244,7 @@ func (d *Store) setCopySet(next *copySet) {
 // to truncate its log, or when peers wait for a copy to become durable.
 func (d *Store) forceCheckpoints() error {
 	var lastTime time.Time
-	for wakeup.SleepUntilTick(d.ctx, membership.TickInterval) {
+	for wakeup.SleepUntilTick(d.ctx, d.config.Cluster.GetView().GetPollInterval()) {
 		durableSequence, appliedSequence := d.engine.GetDurable().Sequence, d.applied.GetValue()
 		view := d.config.Cluster.GetView()
 		isAwaited := slices.ContainsFunc(d.copies.Load().served, func(extent *clusterpb.Extent) bool {
