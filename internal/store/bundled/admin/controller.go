@@ -101,6 +101,7 @@ func (c *Controller) assignRoles(next *clusterpb.Topology, view *membership.View
 // commitTopology raises the version of topology and commits it, unless that version exists.
 func (c *Controller) commitTopology(ctx context.Context, layout *clusterpb.Topology) error {
 	layout.Version++
+	previous := c.config.Cluster.GetOfferedTopology()
 	if err := topology.Validate(layout); err != nil {
 		return err
 	}
@@ -108,7 +109,9 @@ func (c *Controller) commitTopology(ctx context.Context, layout *clusterpb.Topol
 		return err
 	}
 	c.config.Cluster.OfferTopology(layout)
+	changes := topology.CountShardChanges(previous, layout)
 	slog.Info("committed topology", "version", layout.Version, "shard_count", len(layout.Shards),
+		"split_count", changes.SplitCount, "merge_count", changes.MergeCount, "new_copy_count", changes.NewCopyCount,
 		"open_partition_count", topology.CountOpenPartitions(layout),
 		"partition_count", len(topology.GetPartitionPlacements(layout)))
 	return nil
