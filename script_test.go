@@ -1,8 +1,10 @@
 package seqkv_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -161,6 +163,37 @@ func TestInvalidScriptIsRefused(t *testing.T) {
 			}, seqkv.WithIdempotencyKey([]byte("order/1")))
 			require.ErrorIs(t, err, seqkv.ErrInvalidArgument)
 			require.ErrorContains(t, err, message)
+		}
+	})
+}
+
+func TestExcessOfCostlyScriptsIsRefusedWithoutEffect(t *testing.T) {
+	runOnBothTransports(t, func(t *testing.T, db, other *seqkv.DB) {
+		const workerCount = 600
+		script := newScript(`for _ = 1, 90000 do end seqkv.add(KEYS[1], 1)`, "count")
+		var commitCount atomic.Int64
+		var isRefused atomic.Bool
+		var workers errgroup.Group
+		deadline := time.Now().Add(20 * time.Second)
+		for range workerCount {
+			workers.Go(func() error {
+				for !isRefused.Load() && time.Now().Before(deadline) {
+					_, err := db.RunScript(t.Context(), script, seqkv.WithRetryTimeout(time.Minute))
+					if err == nil {
+						commitCount.Add(1)
+					} else if !errors.Is(err, seqkv.ErrOverloaded) {
+						return err
+					} else if strings.Contains(err.Error(), "costly scripts have used their share") {
+						isRefused.Store(true)
+					}
+				}
+				return nil
+			})
+		}
+		require.NoError(t, workers.Wait())
+		require.Equal(t, fmt.Sprint(commitCount.Load()), string(getItem(t, other, "count").Value))
+		if !isRefused.Load() {
+			t.Skip("this machine was too slow to fill the queue of scripts")
 		}
 	})
 }

@@ -195,6 +195,11 @@ func (e *erasureTest) checkErasure() {
 		Mutations: []seqkv.Mutation{{Kind: seqkv.MutationPut, Key: []byte(erasedPrefix + "lost"), Value: []byte(e.marker)}},
 	})
 	require.NoError(e, err)
+	_, scriptErr := e.db.RunScript(e.Context(), seqkv.Script{
+		Source: "seqkv.put(KEYS[2], seqkv.get(KEYS[1]) .. ARGV[1])", Arguments: [][]byte{[]byte(e.marker)},
+		Keys: [][]byte{[]byte(erasedPrefix + "name"), []byte(erasedPrefix + "title")},
+	})
+	require.NoError(e, scriptErr)
 	trade := e.put(erasedPrefix+"sword", e.marker, neighbors[4], neighbors[5])
 	expected := []string{"watch", "history", "archive base", "archive log"}
 	if e.database == nil {

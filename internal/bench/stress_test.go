@@ -15,7 +15,8 @@ func TestEachStressWorkloadPassesItsCheckAndExposesALostWrite(t *testing.T) {
 	cluster, storesFlag := startStores(t)
 	for _, name := range workload.StressNames {
 		report := runBench(t, storesFlag, "--workload="+name, "--flood-clients=1", "--rate=100", "--idempotency-keys")
-		require.Equal(t, name == workload.Skew || name == workload.Cold, report.Unrelated != nil, name)
+		require.Equal(t, name == workload.Skew || name == workload.Cold || name == workload.EndlessScript,
+			report.Unrelated != nil, name)
 		if report.Unrelated != nil {
 			require.Equal(t, report.TransactionCount, report.Related.TransactionCount+report.Unrelated.TransactionCount)
 		}

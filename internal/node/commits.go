@@ -14,6 +14,7 @@ import (
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/verdict"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
@@ -62,6 +63,10 @@ func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.O
 	case submitted.refusal != nil:
 		n.limiter.Release(admitted)
 		return nil, n.reportRefusal(ctx, transaction, submitted.refusal, admitted.Start)
+	case outcome.Status == txn.StatusAborted && outcome.Script != nil:
+		n.limiter.Release(admitted)
+		wakeup.Sleep(ctx, contentionRefusalDelay-time.Since(admitted.Start))
+		return nil, txn.ErrOverloaded.Withf("%s; the request has no effect", outcome.Script.Result).WithID(outcome.ID)
 	case outcome.Status == txn.StatusConflict || submitted.wasDeferred:
 		// The sequencer may have withheld the verdict, so the latency does not show the load.
 		n.limiter.Release(admitted)

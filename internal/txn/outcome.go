@@ -42,7 +42,8 @@ type Outcome struct {
 	Conflict *Conflict
 	// Failures is set for StatusConditionFailed.
 	Failures []Failure
-	// Script is set if a script has committed, or has caused StatusConditionFailed.
+	// Script is set if a script has committed, or has caused StatusConditionFailed. With StatusAborted it says that
+	// the script was refused for overload, which only an outcome query shows: a commit returns ErrOverloaded.
 	Script *ScriptOutcome
 }
 

@@ -56,7 +56,7 @@ func NewExpiredRecord(id ID) Record { return AppendRecord(nil, id, Hash{}, Statu
 func NewDeferredRecord(id ID) Record { return AppendRecord(nil, id, Hash{}, StatusDeferred, 0, 0, nil) }
 
 // AppendDetail appends the fields of outcome that depend on its status. The detail of a commit
-// without adds or script and of an abort is empty.
+// without adds or script and of most aborts is empty.
 func AppendDetail(buffer []byte, outcome *Outcome) []byte {
 	if outcome.Script != nil {
 		buffer = appendScriptOutcome(buffer, outcome.Script)
@@ -130,7 +130,9 @@ func (r Record) Decode() (*Outcome, error) {
 				Version: reader.ReadUvarint(), Number: reader.ReadVarint(),
 			})
 		}
-	case StatusAborted, StatusExpired, StatusDeferred:
+	case StatusAborted:
+		outcome.Script = reader.readScriptOutcome()
+	case StatusExpired, StatusDeferred:
 	default:
 		reader.fail()
 	}

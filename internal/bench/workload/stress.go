@@ -17,6 +17,7 @@ const (
 	Auction       = "auction"
 	AuctionScript = "auction-script"
 	Ledger        = "ledger"
+	EndlessScript = "endless-script"
 	Conditions    = "conditions"
 	Cold          = "cold"
 	// BulkJob is Trade. The benchmark adds the clients that send mail.
@@ -24,7 +25,7 @@ const (
 )
 
 // StressNames lists those workloads.
-var StressNames = []string{SingleKey, Skew, Auction, AuctionScript, Ledger, Conditions, Cold, BulkJob}
+var StressNames = []string{SingleKey, Skew, Auction, AuctionScript, Ledger, EndlessScript, Conditions, Cold, BulkJob}
 
 // ListNames returns the names of all workloads.
 func ListNames() []string { return slices.Concat(Names, StressNames) }
@@ -55,6 +56,7 @@ var stressDefinitions = map[string]stressDefinition{
 	},
 	AuctionScript: {run: (*Transaction).placeScriptedBid, counter: priceCounter, exponent: playerExponent},
 	Ledger:        {run: (*Transaction).depositByScript, counter: ledgerCounter},
+	EndlessScript: {run: (*Transaction).runEndlessScript, counter: -1, unrelatedPercent: 99},
 	Conditions:    {run: (*Transaction).saveState, counter: -1},
 	Cold:          {run: (*Transaction).payPlayer, counter: -1, unrelatedPercent: 75},
 }
@@ -103,7 +105,8 @@ func formatPlayerKey(prefix string, player int) []byte {
 func (t *Transaction) drawStress() {
 	t.drawPlayers(2)
 	t.Counter = t.workload.stress.counter
-	t.MustFail = t.workload.spec.Name == Conditions && t.random.IntN(falseConditionPeriod) == 0
+	name := t.workload.spec.Name
+	t.MustFail = name == EndlessScript || (name == Conditions && t.random.IntN(falseConditionPeriod) == 0)
 }
 
 func parseNumber(item seqkv.Item) (int64, error) {
@@ -178,6 +181,12 @@ var ledgerScript = seqkv.Script{
 
 func (t *Transaction) depositByScript(_ context.Context, tx *seqkv.Txn) error {
 	tx.SetScript(ledgerScript)
+	return nil
+}
+
+// runEndlessScript fails at the limit of steps.
+func (t *Transaction) runEndlessScript(_ context.Context, tx *seqkv.Txn) error {
+	tx.SetScript(seqkv.Script{Source: "while true do end"})
 	return nil
 }
 

@@ -115,13 +115,20 @@ func (r *Resolver) commitScript(b *Batch, it *item, writes []txn.Mutation) {
 	r.cacheScriptWrites(it, writes)
 }
 
+// overloadOutcome makes a node report an abort as txn.ErrOverloaded, which no library retries. The abort is stored,
+// because another copy of the entry could otherwise commit.
+var overloadOutcome = txn.ScriptOutcome{Result: []byte("costly scripts have used their share of the sequencer")}
+
 // deferScript asks for a resend of it, after a wait if needsShare is set. It aborts it instead if the queue is full or
 // txn.MaxQueueWait has passed since its first enqueue.
 func (r *Resolver) deferScript(b *Batch, it *item, needsShare bool) {
 	r.outcome.Status = txn.StatusDeferred
-	if isOverdue(r.rememberFirstEnqueue(it), r.clusterTime) || (needsShare && !r.share.addWaiting(it)) {
+	switch {
+	case isOverdue(r.rememberFirstEnqueue(it), r.clusterTime):
 		r.outcome.Status = txn.StatusAborted
-	} else if !needsShare {
+	case needsShare && !r.share.addWaiting(it):
+		r.outcome.Status, r.outcome.Script = txn.StatusAborted, &overloadOutcome
+	case !needsShare:
 		b.Verdicts = append(b.Verdicts,
 			store.Verdict{Origin: it.entry.Origin(), Record: txn.NewDeferredRecord(it.transaction.ID)})
 	}

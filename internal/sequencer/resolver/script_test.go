@@ -203,6 +203,7 @@ func TestCostlyScriptsGetABoundedShareAndDelayNoOthers(t *testing.T) {
 	counts := map[txn.Status]int{}
 	for _, entry := range costly {
 		counts[d.outcomes[entry.ID()].Status]++
+		require.NotNil(t, d.outcomes[entry.ID()].Script, "an abort must name the overload")
 	}
 	require.Greater(t, counts[txn.StatusConditionFailed], batchCount*sharedStepsPerBatch/script.MaxSteps*3/4)
 	require.Equal(t, len(costly), counts[txn.StatusConditionFailed]+counts[txn.StatusAborted])
