@@ -184,7 +184,7 @@ func TestOutputOfScriptsIsLimitedPerBatch(t *testing.T) {
 
 // Each millisecond offers twice the work that the serial stage could do.
 func TestCostlyScriptsGetABoundedShareAndDelayNoOthers(t *testing.T) {
-	const batchCount, sharedStepsPerBatch, freeSteps = 3000, 20_000, 2500
+	const batchCount, sharedStepsPerBatch, freeSteps = 3000, 10_000, 2500
 	d := newScriptDriver(t)
 	d.runBatch(d.encodeScript(`return 1`))
 	var costly []txn.Entry
@@ -194,7 +194,7 @@ func TestCostlyScriptsGetABoundedShareAndDelayNoOthers(t *testing.T) {
 		stepCount := d.stepCount
 		d.runBatch(costly[len(costly)-2], costly[len(costly)-1], cheap)
 		d.requireResult(cheap, "1")
-		require.Less(t, d.stepCount-stepCount, 3*script.MaxSteps)
+		require.Less(t, d.stepCount-stepCount, 2*script.MaxSteps)
 	}
 	require.Less(t, d.stepCount, batchCount*(sharedStepsPerBatch+3*freeSteps))
 	for range 2000 {
@@ -211,7 +211,7 @@ func TestCostlyScriptsGetABoundedShareAndDelayNoOthers(t *testing.T) {
 
 // A burst above the share waits, and the queue then drains although further scripts arrive.
 func TestCostlyScriptsWithinTheShareAllCommit(t *testing.T) {
-	const source = `for _ = 1, 8000 do end return 1`
+	const source = `for _ = 1, 5500 do end return 1`
 	d := newScriptDriver(t)
 	var entries []txn.Entry
 	for range 100 {

@@ -16,10 +16,10 @@ import (
 
 const (
 	freeScriptSteps = 2500
-	// sharedStepInterval is the time in which the bucket gains a step, which takes about a fifth of that.
-	sharedStepInterval = 50 * time.Nanosecond
+	// sharedStepInterval is the time in which the bucket gains a step, which takes about a tenth of that.
+	sharedStepInterval = 100 * time.Nanosecond
 	// maxSharedSteps is the capacity of the bucket. The last script that it admits can overdraw it.
-	maxSharedSteps = script.MaxSteps
+	maxSharedSteps = script.MaxSteps / 2
 	fillDuration   = maxSharedSteps * sharedStepInterval
 	// maxWaitingScripts and maxScriptWait limit the queue. Beyond either, a new script is aborted.
 	maxWaitingScripts = 256
