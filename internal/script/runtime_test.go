@@ -230,15 +230,15 @@ func TestCompiledScriptsAreCachedWithinALimit(t *testing.T) {
 	require.LessOrEqual(t, len(r.programs), maxCachedSourceBytes/minCachedSourceBytes)
 }
 
-func FuzzScriptsEndWithoutPanic(f *testing.F) {
+func FuzzScriptsEndAndLeaveTheRuntimeUsable(f *testing.F) {
 	for _, source := range unboundedScripts {
 		f.Add(source)
 	}
 	var r Runtime
 	f.Fuzz(func(t *testing.T, source string) {
 		if len(source) <= txn.MaxScriptSourceBytes {
-			result := r.Run(newCall(source))
-			require.NotNil(t, r.state, "%s", result.Output)
+			require.NotEqual(t, StatusInterrupted, r.Run(newCall(source)).Status)
+			require.Equal(t, "10", string(r.Run(newCall("return seqkv.get(KEYS[#KEYS])")).Output))
 		}
 	})
 }
