@@ -13,6 +13,8 @@ are in [docs/performance.md](../docs/performance.md).
 - [Scaling figures of commit 6c00ec4](scaling-figures.md)
 - [Soaks on separate machines](soak.md)
 - [300 GB on 32 stores](large-cluster.md)
+- [Entries go to all log replicas](multicast.md)
+- [Pacing of blocks and batches](commit-pacing.md)
 - [Draining entries before they are synced](early-drain.md)
 - [A batch refers to the queue instead of repeating it](batch-refers-to-queue.md)
 - [Protocol version 2](protocol-version-2.md)
