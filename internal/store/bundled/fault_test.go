@@ -239,7 +239,8 @@ func TestLogIsKeptForAbsentCopy(t *testing.T) {
 		config.LogRetentionBytes = 1 << 30
 	}))
 	w := c.startWorkload()
-	w.applyBatches(5)
+	// After compression, these have twice the bytes between two truncation points.
+	w.applyBatches(20)
 	for _, process := range c.processes {
 		require.NoError(t, process.shards.GetStore().GetEngine().WaitForSequence(c.newContext(), w.State.Sequence))
 		time.Sleep(2 * timing.MaintenanceInterval)
