@@ -26,6 +26,8 @@ type Barrier interface {
 	// Start does not block. It returns the round that serves request, and the index of the answer to its first query,
 	// which is negative if the round has no room for the queries.
 	Start(request Request) (round *Round, answerIndex int, err error)
+	// GetMinInterval returns flow.Pacer.MinInterval for the frames of reads, at the current load of the cluster.
+	GetMinInterval() time.Duration
 }
 
 // Request is what one caller needs from a round.
@@ -53,6 +55,8 @@ type Result struct {
 	partition.Head
 	// Writes is nil if the leader has answered no query.
 	Writes *clusterpb.RecentWrites
+	// interval is that of the leader's reply, or zero.
+	interval time.Duration
 }
 
 // Round is one exchange with the commit log, shared by the requests that arrived before it was sent.

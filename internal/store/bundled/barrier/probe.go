@@ -3,6 +3,7 @@ package barrier
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
@@ -110,7 +111,8 @@ func (p *probe) addVote(name string, vote *clusterpb.ProbeReply, err error) {
 	switch {
 	case isConfirmed:
 		head := partition.Head{Sequence: p.leader.Head.Sequence, Version: p.leader.Head.Version}
-		p.round.finish(Result{Head: head, Writes: p.leader.Writes}, nil)
+		interval := time.Duration(p.leader.Interval) * time.Microsecond
+		p.round.finish(Result{Head: head, Writes: p.leader.Writes, interval: interval}, nil)
 	case hasEnded && err != nil:
 		p.onFailure(err)
 	case hasEnded:
@@ -176,6 +178,12 @@ func (b *Quorum) ServeProbe(conn *wire.Conn, frame wire.Frame) error {
 	if err := conn.Parse(frame, &request); err != nil {
 		return err
 	}
-	b.castVote(request.Queries, func(vote *clusterpb.ProbeReply, err error) { conn.Reply(frame, vote, err) })
+	interval := b.intervals.addProbe(time.Now())
+	b.castVote(request.Queries, func(vote *clusterpb.ProbeReply, err error) {
+		if err == nil && vote.Head != nil {
+			vote.Interval = uint32(interval.Microseconds())
+		}
+		conn.Reply(frame, vote, err)
+	})
 	return nil
 }

@@ -3,8 +3,10 @@ package barrier
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
@@ -13,10 +15,10 @@ import (
 )
 
 const (
-	// maxPacedRounds limits the rounds in flight where an interval separates them. Further requests share the next one.
-	maxPacedRounds = 16
-	// maxUnpacedRounds is that limit where the round trip is too short for a timer.
-	maxUnpacedRounds = 2
+	// maxRounds limits the rounds in flight. Further requests share the next one.
+	maxRounds = 2 * PacedFrameCount
+	// maxNearRounds is that limit where the round trip is so short that it paces the rounds by itself.
+	maxNearRounds = 2
 )
 
 // WriteIndex answers queries for recent writes. recent.Indexer implements it.
@@ -31,11 +33,15 @@ type Quorum struct {
 	replicas partition.Source
 	index    WriteIndex
 
+	intervals intervalController
+	// namedInterval is the last interval that a leader has named, in nanoseconds.
+	namedInterval atomic.Int64
+
 	// mutex guards the pacing of the rounds.
 	mutex         sync.Mutex
 	next          *Round
 	inFlightCount int
-	lastSend      time.Time
+	pacer         flow.Pacer
 	isTimerSet    bool
 }
 
@@ -43,7 +49,9 @@ type Quorum struct {
 func NewQuorum(
 	ctx context.Context, getView func() *membership.View, replicas partition.Source, index WriteIndex,
 ) *Quorum {
-	return &Quorum{ctx: ctx, getView: getView, replicas: replicas, index: index}
+	return &Quorum{
+		ctx: ctx, getView: getView, replicas: replicas, index: index, pacer: flow.Pacer{InFlightCount: PacedFrameCount},
+	}
 }
 
 // Start implements Barrier.
@@ -69,21 +77,22 @@ func (b *Quorum) Start(request Request) (round *Round, answerIndex int, err erro
 	return round, answerIndex, nil
 }
 
-// getPacing returns the least time between two rounds, and the limit of those in flight.
-func (b *Quorum) getPacing(view *membership.View) (interval time.Duration, maxCount int) {
-	if leader := view.GetLeader(0); leader.Peer != nil {
-		interval = leader.Peer.GetCoalescingInterval()
-	} else if leader.IsLocal {
+// getMaxInterval returns flow.Pacer.MaxInterval for the rounds.
+func getMaxInterval(view *membership.View) time.Duration {
+	leader := view.GetLeader(0)
+	nearest := leader.Peer
+	if leader.IsLocal {
 		for _, name := range topology.GetHolders(view.Topology.Partitions[0].Placement) {
-			if follower := view.Peers[name]; follower != nil {
-				interval = max(interval, follower.GetCoalescingInterval())
+			if follower := view.Peers[name]; follower != nil &&
+				(nearest == nil || follower.GetRoundTrip() < nearest.GetRoundTrip()) {
+				nearest = follower
 			}
 		}
 	}
-	if interval > 0 {
-		return interval, maxPacedRounds
+	if nearest == nil {
+		return 0
 	}
-	return 0, maxUnpacedRounds
+	return nearest.GetCoalescingInterval()
 }
 
 // sendAndUnlock sends the next round, if there is one and it is due, and releases b.mutex.
@@ -94,18 +103,23 @@ func (b *Quorum) sendAndUnlock() {
 		return
 	}
 	view, now := b.getView(), time.Now()
-	interval, maxCount := b.getPacing(view)
-	if delay := interval - now.Sub(b.lastSend); delay > 0 || b.inFlightCount >= maxCount {
+	b.pacer.MinInterval, b.pacer.MaxInterval = b.GetMinInterval(), getMaxInterval(view)
+	maxCount := maxRounds
+	if b.pacer.MaxInterval == 0 {
+		maxCount = maxNearRounds
+	}
+	if delay := b.pacer.RequestSend(now); delay > 0 || b.inFlightCount >= maxCount {
 		if b.isTimerSet = delay > 0; b.isTimerSet {
 			time.AfterFunc(delay, b.sendDelayedRound)
 		}
 		b.mutex.Unlock()
 		return
 	}
-	b.next, b.lastSend = nil, now
+	b.next = nil
+	b.pacer.ObserveSend(now)
 	b.inFlightCount++
 	b.mutex.Unlock()
-	b.sendRound(round, view)
+	b.sendRound(round, view, now)
 }
 
 func (b *Quorum) sendDelayedRound() {
@@ -115,7 +129,7 @@ func (b *Quorum) sendDelayedRound() {
 }
 
 // sendRound makes the first probe, and starts retryRound if that fails or is late.
-func (b *Quorum) sendRound(round *Round, view *membership.View) {
+func (b *Quorum) sendRound(round *Round, view *membership.View, now time.Time) {
 	leader, timeout := view.GetLeader(0), probeTimeout
 	if leader.Peer != nil {
 		timeout += 2 * leader.Peer.GetRoundTrip()
@@ -130,11 +144,19 @@ func (b *Quorum) sendRound(round *Round, view *membership.View) {
 	})
 	round.onFinish = func() {
 		timer.Stop()
+		if leader.IsLocal {
+			b.namedInterval.Store(int64(b.intervals.addProbe(time.Now())))
+		} else if round.result.interval != 0 {
+			b.namedInterval.Store(int64(round.result.interval))
+		}
 		b.mutex.Lock()
 		b.inFlightCount--
+		if round.err == nil {
+			b.pacer.ObserveRoundTrip(time.Since(now))
+		}
 		b.sendAndUnlock()
 	}
-	if round.isFresh && (leader.Peer.IsSuspect(time.Now()) || !view.IsLive(leader.Name)) {
+	if round.isFresh && (leader.Peer.IsSuspect(now) || !view.IsLive(leader.Name)) {
 		retry(membership.ErrNoLeader)
 	} else {
 		b.startProbe(round, view, false, retry)

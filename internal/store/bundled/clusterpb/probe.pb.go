@@ -76,7 +76,9 @@ type ProbeReply struct {
 	Head   *Head    `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
 	Voters []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Absent if there were no queries, or if the leader's index does not have head.
-	Writes        *RecentWrites `protobuf:"bytes,5,opt,name=writes,proto3" json:"writes,omitempty"`
+	Writes *RecentWrites `protobuf:"bytes,5,opt,name=writes,proto3" json:"writes,omitempty"`
+	// The microseconds that the leader asks each router to leave between two probes. Protocol version 5 sends zero.
+	Interval      uint32 `protobuf:"varint,6,opt,name=interval,proto3" json:"interval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +139,13 @@ func (x *ProbeReply) GetWrites() *RecentWrites {
 		return x.Writes
 	}
 	return nil
+}
+
+func (x *ProbeReply) GetInterval() uint32 {
+	if x != nil {
+		return x.Interval
+	}
+	return 0
 }
 
 // RecentWrites answers the queries of a Probe. Package recent has the formats.
@@ -218,13 +227,14 @@ const file_seqkv_cluster_v1_probe_proto_rawDesc = "" +
 	"\n" +
 	"\x1cseqkv/cluster/v1/probe.proto\x12\x10seqkv.cluster.v1\x1a\x1eseqkv/cluster/v1/cluster.proto\"-\n" +
 	"\x05Probe\x12\x18\n" +
-	"\aqueries\x18\x03 \x03(\fR\aqueriesJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa2\x01\n" +
+	"\aqueries\x18\x03 \x03(\fR\aqueriesJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xbe\x01\n" +
 	"\n" +
 	"ProbeReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12*\n" +
 	"\x04head\x18\x02 \x01(\v2\x16.seqkv.cluster.v1.HeadR\x04head\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\tR\x06voters\x126\n" +
-	"\x06writes\x18\x05 \x01(\v2\x1e.seqkv.cluster.v1.RecentWritesR\x06writesJ\x04\b\x04\x10\x05\"\x7f\n" +
+	"\x06writes\x18\x05 \x01(\v2\x1e.seqkv.cluster.v1.RecentWritesR\x06writes\x12\x1a\n" +
+	"\binterval\x18\x06 \x01(\rR\bintervalJ\x04\b\x04\x10\x05\"\x7f\n" +
 	"\fRecentWrites\x12\x18\n" +
 	"\aanswers\x18\x01 \x03(\fR\aanswers\x12#\n" +
 	"\rfloor_version\x18\x02 \x01(\x04R\ffloorVersion\x12\x16\n" +

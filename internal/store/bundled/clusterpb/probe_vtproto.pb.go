@@ -53,6 +53,7 @@ func (m *ProbeReply) CloneVT() *ProbeReply {
 	r.Term = m.Term
 	r.Head = m.Head.CloneVT()
 	r.Writes = m.Writes.CloneVT()
+	r.Interval = m.Interval
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -148,6 +149,9 @@ func (this *ProbeReply) EqualVT(that *ProbeReply) bool {
 		}
 	}
 	if !this.Writes.EqualVT(that.Writes) {
+		return false
+	}
+	if this.Interval != that.Interval {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -265,6 +269,11 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Interval != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Interval))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Writes != nil {
 		size, err := m.Writes.MarshalToSizedBufferVT(dAtA[:i])
@@ -400,6 +409,9 @@ func (m *ProbeReply) SizeVT() (n int) {
 	if m.Writes != nil {
 		l = m.Writes.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Interval != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Interval))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -666,6 +678,25 @@ func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Interval", wireType)
+			}
+			m.Interval = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Interval |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1081,6 +1112,25 @@ func (m *ProbeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Interval", wireType)
+			}
+			m.Interval = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Interval |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,9 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/barrier"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
@@ -36,8 +38,12 @@ type forwarder struct {
 
 	mutex sync.Mutex
 	// calls wait for the next frame.
-	calls    []*partCall
-	lastSend time.Time
+	calls []*partCall
+	pacer flow.Pacer
+}
+
+func newForwarder(peer *membership.Peer) *forwarder {
+	return &forwarder{peer: peer, pacer: flow.Pacer{InFlightCount: barrier.PacedFrameCount}}
 }
 
 func (f *forwarder) getLatency() time.Duration { return time.Duration(f.readLatency.Load()) }
@@ -59,16 +65,17 @@ func (call *partCall) canShareFrame() bool {
 }
 
 // forwardCall sends call to the peer, at once or with the next frame, and later to call.returned.
-func (f *forwarder) forwardCall(call *partCall) {
+func (f *forwarder) forwardCall(call *partCall, minInterval time.Duration) {
 	forwardedReads.Add(float64(len(call.parts)))
-	interval := f.peer.GetCoalescingInterval()
-	if interval == 0 || !call.canShareFrame() {
-		f.sendCalls([]*partCall{call})
+	maxInterval := f.peer.GetCoalescingInterval()
+	if maxInterval == 0 || !call.canShareFrame() {
+		f.sendCalls([]*partCall{call}, false)
 		return
 	}
 	f.mutex.Lock()
 	f.calls = append(f.calls, call)
-	isFirst, delay := len(f.calls) == 1, interval-time.Since(f.lastSend)
+	f.pacer.MinInterval, f.pacer.MaxInterval = minInterval, maxInterval
+	isFirst, delay := len(f.calls) == 1, f.pacer.RequestSend(time.Now())
 	f.mutex.Unlock()
 	if isFirst && delay > 0 {
 		time.AfterFunc(delay, f.sendQueuedCalls)
@@ -80,14 +87,15 @@ func (f *forwarder) forwardCall(call *partCall) {
 func (f *forwarder) sendQueuedCalls() {
 	f.mutex.Lock()
 	calls := f.calls
-	f.calls, f.lastSend = nil, time.Now()
+	f.calls = nil
+	f.pacer.ObserveSend(time.Now())
 	f.mutex.Unlock()
-	f.sendCalls(calls)
+	f.sendCalls(calls, true)
 }
 
 // sendCalls sends calls in one frame. The peer answers the requests that need its disk in a second reply, for which
 // only their calls wait.
-func (f *forwarder) sendCalls(calls []*partCall) {
+func (f *forwarder) sendCalls(calls []*partCall, isPaced bool) {
 	caller := f.peer.GetLink(membership.LinkRead)
 	if caller == nil {
 		failCalls(calls, errNoCopyAnswered)
@@ -108,6 +116,11 @@ func (f *forwarder) sendCalls(calls []*partCall) {
 		if latency := time.Since(start); err == nil {
 			forwardDuration.Observe(latency.Seconds())
 			f.link.observeReply(f.peer, latency)
+			if isPaced {
+				f.mutex.Lock()
+				f.pacer.ObserveRoundTrip(latency)
+				f.mutex.Unlock()
+			}
 			f.readLatency.Add((int64(min(latency, timing.ResponseTimeout)) - f.readLatency.Load()) / 64)
 		}
 		shared.receiveHits(results, err, reads.MissReplyId)

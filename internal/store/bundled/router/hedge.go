@@ -9,6 +9,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/barrier"
 	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
@@ -86,6 +87,7 @@ type partCall struct {
 // partExecution reads parts from the first copies that answer.
 type partExecution struct {
 	shards         LocalShards
+	barrier        barrier.Barrier
 	budget         *hedgeBudget
 	ctx            context.Context
 	table          *routingTable
@@ -105,6 +107,7 @@ func (r *Router) executeParts(ctx context.Context, table *routingTable, parts []
 	}
 	e := &partExecution{
 		shards:         r.config.Shards,
+		barrier:        r.config.Barrier,
 		budget:         &r.hedges,
 		ctx:            ctx,
 		table:          table,
@@ -215,7 +218,7 @@ func (e *partExecution) sendParts(parts []*readPart) {
 		if call.target == nil {
 			local = call
 		} else {
-			e.table.forwarders[call.target].forwardCall(call)
+			e.table.forwarders[call.target].forwardCall(call, e.barrier.GetMinInterval())
 		}
 	}
 	if local != nil {

@@ -45,7 +45,7 @@ func newRoutingTable(view *membership.View, previous map[*membership.Peer]*forwa
 	for _, p := range view.Peers {
 		r.forwarders[p] = previous[p]
 		if previous[p] == nil {
-			r.forwarders[p] = &forwarder{peer: p}
+			r.forwarders[p] = newForwarder(p)
 		}
 		r.forwarders[p].link.maxRoundTrip.Store(int64(bestRoundTrip + slowLinkMargin))
 	}
