@@ -113,7 +113,16 @@ func BenchmarkIndex(b *testing.B) {
 	random, index := rand.New(rand.NewPCG(1, 1)), NewIndex(32<<20, partition.Head{})
 	keys := newKeys(random, 100*writesPerBatch)
 	var head partition.Head
-	addBatch := func() { head = addPuts(index, 100, keys[head.Sequence%100*writesPerBatch:][:writesPerBatch]...) }
+	writes, value := make([]store.Write, writesPerBatch), make([]byte, 100)
+	addBatch := func() {
+		for position, key := range keys[head.Sequence%100*writesPerBatch:][:writesPerBatch] {
+			writes[position] = store.Write{Kind: txn.MutationPut, Key: key, Value: value, Version: head.Version + 1}
+		}
+		head = partition.Head{Sequence: head.Sequence + 1, Version: head.Version + 1}
+		index.Add(&store.Changes{
+			Batch: &pb.Batch{Sequence: head.Sequence, FirstVersion: head.Version, LastVersion: head.Version}, Writes: writes,
+		})
+	}
 	b.Run("batch", func(b *testing.B) {
 		for b.Loop() {
 			addBatch()
