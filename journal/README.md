@@ -20,6 +20,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [Protocol version 2](protocol-version-2.md)
 - [Cluster version 3 without protocol version 3](cluster-version-3.md)
 - [One home link per node, verified instead of hedged](home-link.md)
+- [The relay on the game's host](host-relay.md)
 - [A paced poll loop for the connections of nodes](poll-loop.md)
 - [Wake-ups and run queues with 400 node processes](wake-ups.md)
 - [Congestion collapse, and admission control](congestion.md)
