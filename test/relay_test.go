@@ -165,3 +165,19 @@ func TestRelayIsIdleOnPostgres(t *testing.T) {
 	require.NoError(t, cluster.WaitForRecovery(t.Context()))
 	waitForRelayUse(t, cluster.Nodes[0], false)
 }
+
+func TestFaultsWithEmbeddedRelays(t *testing.T) {
+	t.Parallel()
+	options := shardedOptions
+	options.NodeFlags = []string{"--relay", "embedded"}
+	cluster, catalog := newBundledLayout(options, harness.ShardingFaults...)(t)
+	for _, node := range cluster.Nodes {
+		waitForRelayUse(t, node, true)
+	}
+	runFaults(t, cluster, 1, func(injector *harness.Injector) (err error) {
+		for round := 0; round < shortRoundCount && err == nil; round++ {
+			err = injector.RunRound(t.Context(), injector.PickFaults(catalog)...)
+		}
+		return err
+	})
+}
