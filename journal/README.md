@@ -39,6 +39,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [The conflict window is a log of writes with hash chains](conflict-window.md)
 - [Fair retries](fair-retries.md)
 - [The serial stage](serial-stage.md)
+- [Scripts in the sequencer](scripts.md)
 - [The lease is two slots that any store process may time](lease-slots.md)
 - [Idempotency keys that hold ordinary data](idempotency-keys.md)
 - [Expiry](expiry.md)

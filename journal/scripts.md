@@ -1,0 +1,98 @@
+# Scripts in the sequencer
+
+## Problem
+
+A read-modify-write of one key commits once per round trip: 482 per second on one machine, and about 50 at a round trip of 5 ms. Conditions and adds avoid that, but cannot express an auction or a numbered sale. The sequencer already shows each transaction the writes of earlier winners, so it can run the logic itself. It is also the one thread that every commit needs, so a script must be bounded before it runs.
+
+## The interpreter
+
+Two libraries could be measured. arnodel/golua, htcom-code/lua-pure and akzj/go-lua were not available to the build; the last two advertise limits of their own, and are worth another look.
+
+Times are the best of three on a shared machine. The hook is an empty one before each instruction.
+
+| | yuin/gopher-lua 1.1.2 | Shopify/go-lua of July 2025 |
+|---|---|---|
+| Language | 5.1, as in Redis | 5.2 |
+| A ledger script, without and with the hook | 0.7 and 1.4 µs, 4 allocations | 1.5 and 3.5 µs, 18 allocations |
+| 10,000 additions, without and with the hook | 0.39 and 0.83 ms | 0.98 and 1.29 ms |
+| Instruction limit | Only through `context.Done` | A count hook |
+| Memory limit, concatenation, `string.rep` | None | None |
+| Table growth | `t[6e7] = 1` appends 60 million nil values in one instruction | Not examined |
+| Patterns | Backtrack without a limit | `match`, `gmatch` and `gsub` are missing |
+
+gopher-lua is faster and has the dialect of Redis. Neither bounds memory, so the bounds are ours.
+
+### Metering
+
+| Option | Result |
+|---|---|
+| A timeout | Not tried. One instruction or one pattern cannot be interrupted, memory is spent first, and the simulation would not replay. |
+| Rewrite the syntax tree so that each costly operation calls a function | Not built. Comparisons, table reads with long keys and `#` are all linear in something, so nearly every operator would become a call. |
+| **Decode the next instruction in the hook** | Chosen. `Done` reads the private program counter and charges by opcode and operands before the instruction runs. The fields are found by name and type, and a test fails if an upgrade moves them. |
+
+One unit, the step, covers time and memory. Every library function is ours and charges first. That includes a pattern matcher, because the library's cannot be stopped. There are no metatables, so the hook sees what an instruction will do. There is no `pcall`, because the library closes the upvalues of all frames at an error, after which a closure and its variable diverge.
+
+`BenchmarkLimits` runs 29 kinds of endless work. It found that `gsub` allocated 16 MB at a limit of 200,000 steps, through the growth of its buffer. An empty call first took 3.9 µs and 2.8 KB, because the main chunk built the `arg` table of Lua 5.0. Without it: 0.5 µs and 40 bytes.
+
+### The compiler gives wrong answers
+
+I expected a widely used library to be correct. The first test of `a, b = b, a` returned 2, 2. Random programs were then compared with Lua 5.1, 30,000 per run:
+
+| After | Programs that differ | Cause |
+|---|---|---|
+| Multiple assignments go through temporaries | 350 | `a = t[1] and a` keeps `a`; `a = (...)` overwrites other variables |
+| So do all assignments to variables | 23 | A backward jump to another jump gets a wrong target: endless loops, skipped iterations, panics |
+| Each loop starts with a plain instruction; no `goto` | 0, and 0 for a second seed | |
+
+The library also reads `"010" + 1` as 9, which would misread zero-padded numbers, so strings have our arithmetic. `TestProgramsEqualValkey` keeps the comparison. Other faults may remain in constructs that its generator lacks.
+
+## The batch has the writes
+
+The alternative is that every store and the standby run the script. They would need its input values, and two releases would have to agree on every detail of Lua. Instead the writes follow the entry's result in `Batch.results`, and `store.Changes.Expand` yields them, also for a store that was not sent the entry. Storage, watches, the archive and the index of recent writes needed no change. The cost is that every store receives the writes of all scripts, as it does the results of adds.
+
+The outcome has the result and the declared keys, for the check of a token's scope, but no writes.
+
+On the network a script is a mutation, not a field of the request. An older node ignores an unknown field and would commit the rest of the transaction, but it refuses an unknown mutation.
+
+Each entry carries the source, about 160 bytes for the ledger. A digest would need a protocol for a sequencer that lacks the source. It was not built, because the goal is met without it: the ledger sends 760 bytes per transaction over all links.
+
+## Full values
+
+The sequencer gets digests of values above 20 bytes. Sending it all values would multiply its stream for every workload.
+
+A script's values are therefore found by digest, in a cache of what scripts have read and written, or in the prefetch. That needs no invalidation. If a plain put has written the key since the prefetch, the value is nowhere, and the script is deferred. A key that gets such a put in every batch would starve its scripts, so younger puts wait for the resend. With 32 clients that run a script on one key, on a shared machine:
+
+| Clients that put long values | Scripts per second, p99 | Puts per second, p99 |
+|---|---|---|
+| 0 | 2,832, 19 ms | |
+| 1 | 2,523, 29 ms | 93, 23 ms |
+| 8 | 1,617, 54 ms | 373, 51 ms |
+
+## The share of the serial stage
+
+A single budget for all scripts would let one endless script starve the ledger. So each script has 2,500 free steps, and only the rest comes from a token bucket. A script that finds it empty is interrupted, which has no effect, and is asked to resend later.
+
+Two things failed:
+
+- Each waiting script first had its own release time. Resends that lost again all got the same one, and came back together: twice the intended work. The queue is now paced when it releases.
+- A full queue first gave `STATUS_ABORTED`, which libraries retry at once. 600 endless scripts per second made up to 112 attempts each, and the p99 of trades on four cores rose from 8 to 81 ms. The abort is now stored with a marker, and a commit reports it as `OVERLOADED`: 19 ms. A refusal without an outcome would be wrong here, because another copy of the entry could commit.
+
+## Figures
+
+One VM with 32 cores, three stores, 8 s per run, `seqkv bench --players 100000`. The two settings of the bucket were alternated. Values are p99 in ms; the first run of the first column was disturbed.
+
+| Case | 20 million steps per second, burst 100,000 | **10 million, burst 50,000** |
+|---|---|---|
+| `--workload trade --nodes 64 --relays 4 --rate 20000` | 38.0, 7.7, 7.6 | 8.8, 7.3, 7.0 |
+| As many trades beside 20,000 `ledger` scripts per second | 20.9, 10.4, 9.9 | 10.4, 9.3, 9.4 |
+| As many beside 1,000 `endless-script` per second | 11.2, 10.5, 9.6 | 9.1, 9.0, 8.7 |
+| `--workload ledger --nodes 400 --relays 8 --rate 100000` | 125.5, 15.8, 15.3 | 14.2, 19.1, 14.3 |
+
+The goal for trades is 1.25 times. Beside endless scripts they have 1.04, 1.23 and 1.24 times. Beside the ledger they have 1.18, **1.28** and **1.35** times; those scripts never use the bucket, and double the number of commits.
+
+## What remains
+
+- A source is compiled in the serial stage. The bucket pays for it, but a first call of a 16 KiB script stalls all commits for its compilation. Compiling beside the stage needs entries that wait by themselves.
+- The free steps are bounded only per entry, and by flow control like the work of any transaction.
+- A batch waits for the prefetch of its scripts' keys, as it does for conditions.
+- Pipelined `EVAL` commands of one connection commit one after another.
