@@ -15,10 +15,7 @@ import (
 	"github.com/seqkv/seqkv/internal/devcluster"
 )
 
-const (
-	fallbackLookupsMetric = "seqkv_fallback_lookups_total"
-	logLeaderMetric       = "seqkv_log_leader"
-)
+const fallbackLookupsMetric = "seqkv_fallback_lookups_total"
 
 // addCounters adds factor times each seqkv counter, and each histogram's sum and count, to
 // counters. Label values follow the name, after a colon each.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"os"
 	"runtime"
 	"slices"
 	"time"
@@ -23,6 +22,9 @@ const (
 	machineRelay = "relay"
 	machineHost  = "host"
 )
+
+// logSyncPhase occurs only on the replicas of the commit log.
+const logSyncPhase = "log_sync:0"
 
 // Machine is where the time of one step went on a machine, or in one server process of a shared machine.
 type Machine struct {
@@ -60,7 +62,6 @@ type machineSource struct {
 type machineReading struct {
 	time             loadgen.Time
 	load, histograms map[string]float64
-	hasLog           bool
 }
 
 // readLoad returns what /proc has. The CPU times are scaled so that their growth per second is a percentage.
@@ -116,7 +117,6 @@ func (s machineSource) read(ctx context.Context) (machineReading, error) {
 		return reading, fmt.Errorf("metrics of %s: %w", s.adminAddress, err)
 	}
 	addHistograms(reading.histograms, slices.Collect(maps.Values(families)))
-	reading.hasLog = len(families[logLeaderMetric].GetMetric()) > 0
 	return reading, nil
 }
 
@@ -134,9 +134,6 @@ func (s machineSource) measure(ctx context.Context, start, end loadgen.Time) (*M
 	}
 	before, after := readings[0], readings[1]
 	machine := &Machine{Name: s.name, Role: s.role, Load: map[string]float64{}}
-	if s.role == machineStore && after.hasLog {
-		machine.Role = machineLog
-	}
 	for name, value := range after.load {
 		machine.Load[name] = roundToTenths((value - before.load[name]) / after.time.Sub(before.time).Seconds())
 	}
@@ -144,6 +141,9 @@ func (s machineSource) measure(ctx context.Context, start, end loadgen.Time) (*M
 		after.histograms[name] -= value
 	}
 	machine.Phases = getDistributions(after.histograms)
+	if _, hasLog := machine.Phases[logSyncPhase]; hasLog {
+		machine.Role = machineLog
+	}
 	return machine, nil
 }
 
@@ -184,19 +184,15 @@ func (m *Machine) addNodePhases(measurement *loadgen.Measurement, warmup time.Du
 
 // ObserveOptions describes the steps of a run, as its parts were given them.
 type ObserveOptions struct {
-	AdminAddress     string
-	StartTime        time.Time
-	Warmup, Duration time.Duration
-	StepCount        int
+	Name, AdminAddress string
+	StartTime          time.Time
+	Warmup, Duration   time.Duration
+	StepCount          int
 }
 
 // Observe measures this machine and its store during each step of a run whose parts are on other machines.
 func Observe(ctx context.Context, options ObserveOptions) (*Observation, error) {
-	name, err := os.Hostname()
-	if err != nil {
-		return nil, err
-	}
-	source := machineSource{name: name, role: machineStore, hasOwnNetwork: true, adminAddress: options.AdminAddress}
+	source := machineSource{name: options.Name, role: machineStore, hasOwnNetwork: true, adminAddress: options.AdminAddress}
 	if _, err := source.read(ctx); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,6 +24,7 @@ func newBenchObserveCommand() *cobra.Command {
 	flags.IntVar(&options.StepCount, "steps", 1, "number of values in --rate of the parts")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options.AdminAddress, options.StartTime = arguments[0], time.Unix(*startSeconds, 0)
+		options.Name = strings.TrimSuffix(filepath.Base(arguments[1]), ".json")
 		if time.Now().After(options.StartTime) {
 			return newUsageError("--start-at is %d, expected a time after now (%d)", *startSeconds, time.Now().Unix())
 		}
