@@ -23,8 +23,12 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// changeTimeout limits an operator's request, but not the moves that it starts.
-const changeTimeout = 20 * time.Second
+const (
+	// changeTimeout limits an operator's request, but not the moves that it starts.
+	changeTimeout = 20 * time.Second
+	// minChangeInterval separates the changes that the controller makes to a topology that uses digests.
+	minChangeInterval = 900 * time.Millisecond
+)
 
 // Cluster is the knowledge of the cluster that a controller reads and adds to.
 type Cluster interface {
@@ -68,6 +72,7 @@ func (c *Controller) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	var leader *leaderState
+	var lastChange time.Time
 	for wakeup.SleepUntilTick(ctx, max(timing.HeartbeatInterval, c.config.Cluster.GetView().GetPollInterval())) {
 		view := c.config.Cluster.GetView()
 		if !view.GetLeader(0).IsLocal {
@@ -79,13 +84,17 @@ func (c *Controller) Run(ctx context.Context) {
 		if view.Topology.Version < c.config.Cluster.GetOfferedTopology().Version {
 			continue
 		}
+		// Every store receives and syncs each topology, so a large cluster collects the moves that complete.
+		if view.Topology.UsesDigests && time.Since(lastChange) < minChangeInterval {
+			continue
+		}
 		next := leader.planTopology(ctx, view)
 		c.assignRoles(next, view)
 		if next.EqualVT(view.Topology) {
 			continue
 		}
 		err := c.commitTopology(ctx, next)
-		if err != nil && !errors.Is(err, partition.ErrTopologyChanged) && ctx.Err() == nil {
+		if lastChange = time.Now(); err != nil && !errors.Is(err, partition.ErrTopologyChanged) && ctx.Err() == nil {
 			slog.Warn("cannot change topology", "version", next.Version, "error", err)
 		}
 	}

@@ -59,6 +59,9 @@ type model struct {
 	// garbageRounds, if set, is the period in which each process compacts the rows that were overwritten.
 	garbageRounds, round int
 
+	// measuredRounds has the round from which the sizes of each process include its rows, as after its first checkpoint.
+	measuredRounds map[string]int
+
 	// copyRates has the processes that do not import at modelCopyRate.
 	copyRates map[string]float64
 
@@ -77,7 +80,7 @@ func newZonedProcesses(first, count, zoneCount int) []*clusterpb.Process {
 }
 
 func newModel(t *testing.T, processCount, zoneCount int, splitKeys ...[]byte) *model {
-	request := &clusterpb.InitRequest{SplitKeys: splitKeys, PartitionCount: uint32(processCount)}
+	request := &clusterpb.InitRequest{SplitKeys: splitKeys, PartitionCount: uint32(min(processCount, 32))}
 	layout, err := topology.PlanCluster("id", newZonedProcesses(0, processCount, zoneCount), request)
 	require.NoError(t, err)
 	m := &model{
@@ -250,6 +253,11 @@ func (m *model) measure() (map[string]*clusterpb.Report, map[string]*clusterpb.U
 // compaction.
 func (m *model) addGarbage(usage *clusterpb.ShardUsage, name string) *clusterpb.ShardUsage {
 	const storedRowBytes, checkpointRounds = 65, 25
+	if m.round < m.measuredRounds[name] {
+		usage = usage.CloneVT()
+		usage.RowBytes, usage.SizeSplitKey = 0, nil
+		return usage
+	}
 	if m.garbageRounds == 0 {
 		return usage
 	}
@@ -444,6 +452,48 @@ func TestOverwrittenRowsCauseNoMoves(t *testing.T) {
 	m.checkStable(func() { m.runTrades(m.garbageRounds, 0) })
 	m.garbageRounds = 0
 	m.checkBalance()
+}
+
+func TestTwoTerabytesAreSpreadOver200Stores(t *testing.T) {
+	t.Parallel()
+	const processCount = 198
+	var splitKeys [][]byte
+	for index := 1; index < processCount; index++ {
+		splitKeys = append(splitKeys, fmt.Appendf(nil, "player/%08d", index*modelPlayerCount/processCount))
+	}
+	m := newModel(t, processCount, 0, splitKeys...)
+	for bucket := range m.bucketBytes {
+		m.bucketBytes[bucket] = 2e12 / modelBucketCount
+	}
+	for range 40 {
+		m.runRound()
+	}
+	require.Zero(t, m.movedBytes)
+	require.Less(t, m.getLargestShardBytes(), 2e12*3/processCount/9)
+	require.Greater(t, len(m.layout.Shards), 1024)
+}
+
+func TestBalancedClusterMovesNothingAfterItsLoad(t *testing.T) {
+	t.Parallel()
+	const processCount = 12
+	var splitKeys [][]byte
+	for index := 1; index < processCount; index++ {
+		splitKeys = append(splitKeys, fmt.Appendf(nil, "player/%08d", index*modelPlayerCount/processCount))
+	}
+	m := newModel(t, processCount, 0, splitKeys...)
+	m.measuredRounds = map[string]int{}
+	for index, process := range m.layout.Processes {
+		m.measuredRounds[process.Name] = 12 + index*30/processCount
+	}
+	m.loadSequentially(2.4e9, 16, 10)
+	m.garbageRounds = 200
+	// The shards are split as the checkpoints reveal their sizes.
+	m.runTrades(70, 0)
+	changeCount := m.changeCount
+	m.runTrades(160, 0)
+	t.Logf("%d changes and then %d, %d shards", changeCount, m.changeCount-changeCount, len(m.layout.Shards))
+	require.Zero(t, m.movedBytes)
+	require.LessOrEqual(t, m.changeCount-changeCount, 2)
 }
 
 func (m *model) getLargestShardBytes() (byteCount float64) {

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -41,11 +42,18 @@ const (
 	maxIncomingShards = 4
 )
 
+// minOutlierRounds is the time for which a process must be outside the tolerance before that moves an old shard. The
+// sizes of two processes differ until both have made their checkpoints, which are 30 s apart. A load is an average of
+// 8 rounds, so its noise lasts that long.
+var minOutlierRounds = [dimensionCount]int{dimensionBytes: 40, dimensionLoad: 20}
+
 // processState is a process that can take copies.
 type processState struct {
 	name   string
 	share  weight
 	shards []*measuredShard
+	// outlierRounds is the number of rounds for which each share has been outside the tolerance.
+	outlierRounds [dimensionCount]int
 	// The remaining fields describe the moves in progress.
 	incomingCount                int
 	incomingBytes, outgoingBytes float64
@@ -72,6 +80,8 @@ type round struct {
 	// followsSplitKeys reports a bulk load into at least one of the operator's shards per process. Its writers are
 	// unevenly spread at any moment, and to move them would only make the result uneven.
 	followsSplitKeys bool
+	// isBalancing reports that an operator waits for some process to get its share.
+	isBalancing bool
 }
 
 // newRound returns nil if too few processes are available, or if one that is not has copies.
@@ -80,7 +90,8 @@ func (p *Planner) newRound(
 ) *round {
 	r := &round{
 		Planner: p, spreadRules: newSpreadRules(topology), topology: topology, shards: shards,
-		byName: make(map[string]*processState),
+		byName:      make(map[string]*processState),
+		isBalancing: slices.ContainsFunc(topology.Processes, (*clusterpb.Process).GetIsBalancing),
 	}
 	var total, mean weight
 	for _, shard := range shards {
@@ -124,6 +135,7 @@ func (p *Planner) newRound(
 	if groupSize <= 1 || !r.addShares(mean) {
 		return nil
 	}
+	r.countOutlierRounds()
 	for dimension := range r.isUneven {
 		getShare := func(a, b *processState) int { return cmp.Compare(a.share[dimension], b.share[dimension]) }
 		highest, lowest := slices.MaxFunc(r.processes, getShare), slices.MinFunc(r.processes, getShare)
@@ -136,6 +148,20 @@ func (p *Planner) newRound(
 		}
 	}
 	return r
+}
+
+func (r *round) countOutlierRounds() {
+	previous, tolerances := r.outlierRounds, weight{tolerance, tolerance, tolerance}
+	tolerances[dimensionBytes] = max(tolerance, min(r.garbageShare, maxGarbageShare)/2)
+	r.outlierRounds = make(map[string][dimensionCount]int, len(r.processes))
+	for _, process := range r.processes {
+		for dimension, share := range process.share {
+			if math.Abs(share-1) > tolerances[dimension] {
+				process.outlierRounds[dimension] = previous[process.name][dimension] + 1
+			}
+		}
+		r.outlierRounds[process.name] = process.outlierRounds
+	}
 }
 
 // addShares returns false if a shard is on a process that is being removed.
@@ -269,6 +295,8 @@ func (r *round) isNeeded(shard *measuredShard, source, target *processState, bre
 		case shard.isAppending && !isCheapTail && len(shard.sizeSplitKey) > 0:
 			// It will soon be split.
 		case share < minDifference/4 || high-share < low+minDifference:
+		case !shard.isAppending && !r.isBalancing &&
+			max(source.outlierRounds[dimension], target.outlierRounds[dimension]) < minOutlierRounds[dimension]:
 		case r.followsSplitKeys && (dimension != dimensionBytes || high-low < r.growth*unmeasuredRounds/growthRounds):
 		case dimension == dimensionBytes && (!isCheapTail || r.followsSplitKeys) &&
 			high-low < min(r.growth, maxPostponedDifference):

@@ -41,6 +41,10 @@ const (
 	// appendRounds is the growth that counts as a part of a shard that is being appended to. Such a shard is then
 	// moved before it has grown.
 	appendRounds = 10
+	// Shards would pass a limit one by one, each with a new topology. So all heavy ones are split together, once one
+	// exceeds its limit by a factor that falls with the rounds since the last split.
+	earlySplitFactor, earlySplitRounds = 4, 10
+	lateSplitFactor, lateSplitRounds   = 1.25, 300
 	// maxPartitionMoves limits the copies of partitions that move at a time.
 	maxPartitionMoves = 4
 )
@@ -57,6 +61,10 @@ type Planner struct {
 	smallSince map[string]int
 	// unevenLoadRounds is the number of rounds for which the load has been uneven.
 	unevenLoadRounds int
+	// outlierRounds has processState.outlierRounds of the last round.
+	outlierRounds map[string][dimensionCount]int
+	// lastSplitRound is the last round with a split.
+	lastSplitRound int
 	// degradedRounds is the number of rounds for which some shard has lacked a copy.
 	degradedRounds int
 	// idleRounds is the number of rounds for which a process has been balancing without a split or a move.
@@ -170,10 +178,38 @@ func spreadLeaders(placements []*clusterpb.Placement) {
 
 // selectSplits returns a key for each shard that is too heavy, and marks those shards. Bytes always count, because
 // small shards are rebuilt sooner. Load and slots count only while they are uneven.
-func (r *round) selectSplits() (splits []plannedSplit) {
+func (r *round) selectSplits() []plannedSplit {
+	splits := r.findSplits(1)
+	isUrgent := func(split plannedSplit) bool { return split.shard.isAppending }
+	factor := 1.0
+	switch age := r.round - r.lastSplitRound; {
+	case r.lastSplitRound == 0 || r.isBalancing || slices.ContainsFunc(splits, isUrgent):
+	case age < earlySplitRounds:
+		factor = earlySplitFactor
+	case age < lateSplitRounds:
+		factor = lateSplitFactor
+	}
+	if len(splits) == 0 || len(r.findSplits(factor)) == 0 {
+		return nil
+	}
+	r.lastSplitRound = r.round
+	for _, split := range splits {
+		split.shard.isBusy = true
+		for _, name := range split.shard.Placement.Members {
+			// The lower part is about to lose its load.
+			if split.shard.isAppending {
+				r.arrivals[copyID{string(split.shard.Extent.Start), name}] = r.round
+			}
+		}
+	}
+	return splits
+}
+
+// findSplits returns a key for each shard that exceeds factor times a limit.
+func (r *round) findSplits(factor float64) (splits []plannedSplit) {
 	for _, shard := range r.shards {
 		isHeavy := func(dimension int) bool {
-			return shard.weight[dimension] > r.splitWeight[dimension] &&
+			return shard.weight[dimension] > factor*r.splitWeight[dimension] &&
 				(dimension == dimensionBytes || r.isUneven[dimension])
 		}
 		var candidates [][]byte
@@ -184,7 +220,7 @@ func (r *round) selectSplits() (splits []plannedSplit) {
 			candidates = append(candidates, shard.loadSplitKey)
 		}
 		// Any key divides the outcomes, even one that leaves all rows on one side.
-		if (isHeavy(dimensionSlots) && r.isInUse) || shard.outcomeBytes > r.splitWeight[dimensionBytes]/2 {
+		if (isHeavy(dimensionSlots) && r.isInUse) || shard.outcomeBytes > factor*r.splitWeight[dimensionBytes]/2 {
 			candidates = append(candidates, shard.loadSplitKey, txn.FindMiddleKey(shard.Extent.Start, shard.Extent.End))
 		}
 		index := slices.IndexFunc(candidates, func(key []byte) bool {
@@ -193,13 +229,7 @@ func (r *round) selectSplits() (splits []plannedSplit) {
 		// A shard may grow faster than it is imported.
 		canSplit := len(shard.incoming) == 0 || isHeavy(dimensionBytes)
 		if index >= 0 && canSplit && len(r.shards)+len(splits) < maxAutomaticShards {
-			splits, shard.isBusy = append(splits, plannedSplit{shard, candidates[index]}), true
-			for _, name := range shard.Placement.Members {
-				// The lower part is about to lose its load.
-				if shard.isAppending {
-					r.arrivals[copyID{string(shard.Extent.Start), name}] = r.round
-				}
-			}
+			splits = append(splits, plannedSplit{shard, candidates[index]})
 		}
 	}
 	return splits
