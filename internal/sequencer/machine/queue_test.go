@@ -83,42 +83,49 @@ func countAttempts(clients []*retryingClient) (count int) {
 // In the simulation a link delivers in order with random delays, so a busy one is slower by up to a quarter.
 func TestSimulationWithOverloadedKey(t *testing.T) {
 	for name, test := range map[string]struct {
-		maxDelay, maxInterval, warmup, duration time.Duration
-		callerCount, minRatePercent             int
-		maxLatency                              time.Duration
+		isSlow bool
+		// Without an interval, 1,000 callers repeat each refusal.
+		maxInterval, warmup, maxLatency time.Duration
 	}{
-		"three times the capacity": {time.Millisecond, 2400 * time.Microsecond, 4 * time.Second, 2 * time.Second, 0, 75, 2 * time.Second},
-		"ten times the capacity":   {time.Millisecond, 700 * time.Microsecond, 4 * time.Second, 2 * time.Second, 0, 75, 2 * time.Second},
-		"refusals are retried":     {time.Millisecond, 0, 6 * time.Second, 2 * time.Second, 1000, 75, 2 * time.Second},
-		"slow network":             {14 * time.Millisecond, 33 * time.Millisecond, 10 * time.Second, 20 * time.Second, 0, 100, 6 * time.Second},
+		"three times the capacity":             {false, 2400 * time.Microsecond, 4 * time.Second, 2 * time.Second},
+		"ten times the capacity":               {false, 700 * time.Microsecond, 4 * time.Second, 2 * time.Second},
+		"refusals are retried":                 {false, 0, 6 * time.Second, 2 * time.Second},
+		"slow network, twice the capacity":     {true, 33 * time.Millisecond, 10 * time.Second, 6 * time.Second},
+		"slow network, ten times the capacity": {true, 7 * time.Millisecond, 15 * time.Second, 8 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sequencertest.RunSeeds(t, 2, []string{"refused"}, func(seed uint64) (map[string]int, error) {
 				s := newLongWindowSimulation(seed)
 				defer s.close()
-				s.maxDelay = test.maxDelay
-				alone := s.newHotKeyLoad(0, test.duration)
+				duration, minRatePercent, attemptsPerCommit := 2*time.Second, 75, 5
+				if test.isSlow {
+					// The 48 waiters race about seven times per second each, for at least 20 commits.
+					s.maxDelay = 14 * time.Millisecond
+					duration, minRatePercent, attemptsPerCommit = 15*time.Second, 100, 20
+				}
+				alone := s.newHotKeyLoad(0, duration)
 				alone.startCaller()
 				alone.finish()
 
-				l := s.newHotKeyLoad(test.warmup, test.duration)
-				for range test.callerCount {
-					l.startCaller()
-				}
-				if test.callerCount == 0 {
+				l := s.newHotKeyLoad(test.warmup, duration)
+				if test.maxInterval == 0 {
+					for range 1000 {
+						l.startCaller()
+					}
+				} else {
 					s.repeat(test.maxInterval, l.end, func() { l.startOne(nil) })
 				}
 				l.finish()
 				committed, refused := l.finished[txn.StatusCommitted], l.finished[txn.StatusRefused]
-				s.require(100*l.commitCount >= test.minRatePercent*alone.commitCount,
+				s.require(100*l.commitCount >= minRatePercent*alone.commitCount,
 					"%d transactions committed, and %d of one caller", l.commitCount, alone.commitCount)
 				s.require(len(l.finished[txn.StatusConflict]) == 0, "an admitted transaction gave up")
 				s.require(len(refused) > 0 && countAttempts(refused) == len(refused),
 					"%d refused transactions made %d attempts, expected one each", len(refused), countAttempts(refused))
-				s.require(countAttempts(committed) <= 5*len(committed), "%d commits took %d attempts", len(committed),
+				s.require(countAttempts(committed) <= attemptsPerCommit*len(committed), "%d commits took %d attempts", len(committed),
 					countAttempts(committed))
-				s.checkClients(committed, 40, test.maxLatency)
+				s.checkClients(committed, 8*attemptsPerCommit, test.maxLatency)
 
 				// The key takes a burst again once the overload is over.
 				s.runUntil(s.now + 3*time.Second)

@@ -160,14 +160,14 @@ func (s *simulation) runSaturatedKeys(keyCount int, maxInterval time.Duration) (
 	return commitCount, failureCount
 }
 
-// Retries in the short queue of a key with more demand than commits must race. If repeated losses at any age made a
-// reservation exclusive, at least 52% and 9% of these transactions would give up. queue_test.go has the long queues.
+// Retries on a key with more demand than commits must race. If repeated losses at any age made a reservation
+// exclusive, at least 52%, 75% and 9% of these transactions would give up.
 func TestSimulationWithSaturatedKeys(t *testing.T) {
 	for _, test := range []struct {
 		keyCount          int
 		maxInterval       time.Duration
 		maxFailurePercent int
-	}{{1, 66 * time.Millisecond, 6}, {200, 16 * time.Millisecond, 1}} {
+	}{{1, 66 * time.Millisecond, 6}, {1, 33 * time.Millisecond, 48}, {200, 16 * time.Millisecond, 1}} {
 		t.Run(fmt.Sprintf("%d,%s", test.keyCount, test.maxInterval), func(t *testing.T) {
 			t.Parallel()
 			sequencertest.RunSeeds(t, 3, nil, func(seed uint64) (map[string]int, error) {

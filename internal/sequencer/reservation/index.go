@@ -59,13 +59,18 @@ func (n *hashNode) unlink() {
 	n.next, n.link = nil, nil
 }
 
-// noOrder is the order of a first attempt, which is younger than every reservation.
-const noOrder = math.MaxUint64
-
 // search looks for an active reservation that is older than order.
 type search struct {
 	order     uint64
 	stepCount int
+}
+
+// newSearch returns the search for r. A nil r is a first attempt, which is younger than every reservation.
+func newSearch(r *Reservation) search {
+	if r == nil {
+		return search{order: math.MaxUint64}
+	}
+	return search{order: r.order}
 }
 
 func (s *search) isMatch(r *Reservation) bool { return r.order < s.order && r.state == stateActive }

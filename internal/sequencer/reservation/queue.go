@@ -14,12 +14,19 @@ import (
 // See journal/contention.md.
 
 const (
-	// longLength is the number of waiters from which a queue is long. The races of that many would cost more CPU than
-	// they gain.
+	// longLength is the number of waiters from which a queue is long. The races of many such queues would take the CPU
+	// from other keys.
 	longLength = 32
 	// MaxQueuedWait replaces maxWait in a long queue. A waiter that reaches it races, and keeps its position if it loses.
 	// Clients turn to another endpoint after 500 ms without an answer.
 	MaxQueuedWait = 400 * time.Millisecond
+	// A race saves the hops of a verdict, so it commits up to half as much again on a slow network. From a turn of
+	// minRaceTurn, up to maxRacingWaiters in all long queues keep maxWait, and a queue is full with racingFullLength.
+	minRaceTurn      = MaxQueuedWait / longLength
+	maxRacingWaiters = 128
+	racingFullLength = 48
+	// From maxRaceAge on, the head of a long queue is not overtaken by a younger waiter.
+	maxRaceAge = 2500 * time.Millisecond
 	// maxTimeoutCount is the number of consecutive unused turns after which the first-time losers leave a long queue.
 	maxTimeoutCount = 3
 
@@ -66,7 +73,7 @@ func hashRange(keyRange txn.Range) uint64 { return maphash.Bytes(rangeSeed, keyR
 type queueState struct {
 	// queueLengths counts the losers that wait for this reservation while it is active.
 	queueLengths [classCount]int32
-	// isInLongQueue says that this loser waits for up to MaxQueuedWait.
+	// isInLongQueue says that this loser counts in Table.longWaiterCount.
 	isInLongQueue bool
 	class         waiterClass
 	// timeoutCount is the number of consecutive blockers whose retry did not arrive.
@@ -97,8 +104,10 @@ func (t *Table) joinQueue(r *Reservation, readHash uint64, now time.Duration) {
 		return
 	}
 	if !r.isInLongQueue {
-		r.isInLongQueue, r.deadline = true, r.deadline+MaxQueuedWait-maxWait
-		t.longWaiterCount++
+		r.isInLongQueue = true
+		if t.longWaiterCount++; !t.allowsRaces() {
+			r.deadline += MaxQueuedWait - maxWait
+		}
 	}
 	if totalLength >= longLength {
 		queue.expireTime = max(queue.expireTime, now+MaxQueuedWait)
@@ -108,12 +117,20 @@ func (t *Table) joinQueue(r *Reservation, readHash uint64, now time.Duration) {
 	isOverloaded := now < queue.overloadEnd || t.longWaiterCount >= maxLongWaiters ||
 		length >= burstLength && delay >= burstDelay ||
 		length >= minOverloadLength && now-r.blocker.createTime >= burstDelay
-	if isOverloaded && length >= longLength && delay >= fullDelay {
+	fullLength := int32(longLength)
+	if t.allowsRaces() {
+		fullLength = racingFullLength
+	}
+	if isOverloaded && length >= fullLength && delay >= fullDelay {
 		// Half of a full queue remains when the key opens.
 		queue.openTime = now + max(longLength*turn, fullDelay)/2
 		queue.overloadEnd = queue.openTime + burstDelay
 		queue.expireTime = queue.overloadEnd
 	}
+}
+
+func (t *Table) allowsRaces() bool {
+	return t.attemptDurations.mean >= minRaceTurn && t.longWaiterCount <= maxRacingWaiters
 }
 
 // addLongQueue returns nil at maxLongQueues.
@@ -162,16 +179,19 @@ func (t *Table) FindRefusal(r *Reservation, attempt *Attempt, now time.Duration)
 	return txn.Refusal{}, false
 }
 
-// findQueueHead returns the active reservation that attempt, a first attempt that would commit, must not overtake, or
-// nil. That one has a long queue and has lost a turn. Frequent arrivals would otherwise win every race.
-func (t *Table) findQueueHead(attempt *Attempt, now time.Duration) *Reservation {
-	if len(t.longQueues) == 0 || len(attempt.ReadHashes) >= LargeReadCount {
+// findQueueHead returns the head of a long queue that attempt, which would commit, must not overtake, or nil. r is the
+// result of Find. Frequent arrivals would otherwise win every race, and a waiter could lose races without end.
+func (t *Table) findQueueHead(r *Reservation, attempt *Attempt, now time.Duration) *Reservation {
+	if len(t.longQueues) == 0 || len(attempt.ReadHashes) >= LargeReadCount || r != nil && r.isDeferred {
 		return nil
 	}
-	s := search{order: noOrder}
+	s := newSearch(r)
 	head, hash := s.findHashes(&t.activeWrites.byHash, attempt.ReadHashes)
 	if head == nil || !head.hasLostTurn || t.longQueues[queueKey{hash, classWriter}] == nil ||
 		!slices.Contains(attempt.MutationHashes, hash) {
+		return nil
+	}
+	if r == nil && t.hasLateRetry(attempt, now) || r != nil && now-head.createTime < maxRaceAge {
 		return nil
 	}
 	return head

@@ -279,14 +279,11 @@ func (t *Table) Defer(r *Reservation, attempt *Attempt, now time.Duration) bool 
 	if t.deferForReader(r, attempt, now) {
 		return true
 	}
-	if r != nil {
+	head := t.findQueueHead(r, attempt, now)
+	if head == nil {
 		return false
 	}
-	head := t.findQueueHead(attempt, now)
-	if head == nil || t.hasLateRetry(attempt, now) {
-		return false
-	}
-	if r = t.addDeferral(nil, head, attempt, MaxDelay, now); r != nil {
+	if r = t.addDeferral(r, head, attempt, MaxDelay, now); r != nil {
 		r.isYielding = true
 	}
 	return r != nil
@@ -298,10 +295,7 @@ func (t *Table) deferForReader(r *Reservation, attempt *Attempt, now time.Durati
 	if len(t.activeReads.owners) == 0 || wasDeferred && now-r.deferTime >= MaxDelay && t.long.owner == nil {
 		return false
 	}
-	s := search{order: noOrder}
-	if r != nil {
-		s.order = r.order
-	}
+	s := newSearch(r)
 	blocker := s.findOldestReader(&t.activeReads, attempt)
 	if blocker == nil {
 		return false

@@ -235,7 +235,7 @@ func (r *propertyRun) acknowledge() error {
 	}
 	for key, since := range r.unanswered {
 		r.store.Coverage["withheld"]++
-		if resolveTime-since >= reservation.MaxDelay {
+		if resolveTime-since >= max(reservation.MaxDelay, reservation.MaxQueuedWait) {
 			return fmt.Errorf("transaction %s of origin %d has no verdict after %s", key.id,
 				key.origin, resolveTime-since)
 		}
