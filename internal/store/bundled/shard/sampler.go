@@ -38,6 +38,12 @@ type sampler struct {
 	current     []topology.KeySample
 	windowStart time.Time
 	windows     []sampleWindow
+	// lastWindow is the number of the last element of windows.
+	lastWindow uint32
+
+	// sorted is the last result of getSamples, which had the windows through sortedWindow.
+	sorted       topology.SampleSet
+	sortedWindow uint32
 }
 
 func (s *sampler) addReads(request *pb.ReadRequest, result *pb.ReadResult) {
@@ -83,6 +89,7 @@ func (s *sampler) finishWindow(now time.Time, isEnabled bool) float64 {
 	if s.stride.Load() > 0 {
 		kept := s.windows[max(len(s.windows)+1-windowCount, 0):]
 		s.windows = slices.Concat(kept, []sampleWindow{{s.current, now.Sub(s.windowStart)}})
+		s.lastWindow++
 	}
 	var windowLoad, totalLoad, seconds float64
 	for _, window := range s.windows {
@@ -105,18 +112,23 @@ func (s *sampler) finishWindow(now time.Time, isEnabled bool) float64 {
 }
 
 // getSamples returns the samples of the finished windows and the seconds that all and the last of them cover.
+// It sorts only the new windows. One goroutine at a time may call it.
 func (s *sampler) getSamples() (_ topology.SampleSet, seconds, latestSeconds float64) {
 	s.mutex.Lock()
-	windows := s.windows
+	windows, lastWindow := s.windows, s.lastWindow
 	s.mutex.Unlock()
-	samples := make([]topology.KeySample, 0, len(windows)*samplesPerWindow)
+	firstWindow := lastWindow + 1 - uint32(len(windows))
+	var added []topology.KeySample
 	for index, window := range windows {
 		latestSeconds = window.duration.Seconds()
 		seconds += latestSeconds
-		for _, sample := range window.samples {
-			sample.IsLatest = index == len(windows)-1
-			samples = append(samples, sample)
+		if number := firstWindow + uint32(index); number > s.sortedWindow {
+			for _, sample := range window.samples {
+				sample.Window = number
+				added = append(added, sample)
+			}
 		}
 	}
-	return topology.NewSampleSet(samples), seconds, latestSeconds
+	s.sorted, s.sortedWindow = s.sorted.Update(topology.NewSampleSet(added), firstWindow, lastWindow), lastWindow
+	return s.sorted, seconds, latestSeconds
 }

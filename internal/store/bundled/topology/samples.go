@@ -27,6 +27,8 @@ type KeySample struct {
 	IsWrite bool
 	// IsLatest marks the samples of the last interval.
 	IsLatest bool
+	// Window is the number of the interval.
+	Window uint32
 }
 
 // SampleSet is samples in key order.
@@ -36,6 +38,23 @@ type SampleSet []KeySample
 func NewSampleSet(samples []KeySample) SampleSet {
 	slices.SortFunc(samples, func(a, b KeySample) int { return bytes.Compare(a.Key, b.Key) })
 	return samples
+}
+
+// Update returns added together with the samples of s from firstWindow on. It sets IsLatest for those of lastWindow.
+func (s SampleSet) Update(added SampleSet, firstWindow, lastWindow uint32) SampleSet {
+	merged := make(SampleSet, 0, len(s)+len(added))
+	for len(s) > 0 || len(added) > 0 {
+		source := &s
+		if len(s) == 0 || (len(added) > 0 && bytes.Compare(added[0].Key, s[0].Key) < 0) {
+			source = &added
+		}
+		if sample := (*source)[0]; sample.Window >= firstWindow {
+			sample.IsLatest = sample.Window == lastWindow
+			merged = append(merged, sample)
+		}
+		*source = (*source)[1:]
+	}
+	return merged
 }
 
 // selectRange returns the samples in keyRange.
