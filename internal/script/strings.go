@@ -2,7 +2,6 @@ package script
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -88,8 +87,27 @@ func shiftLetters(text []byte, from, to byte) {
 	}
 }
 
-// formatDirective limits the width and the precision to two digits, as Lua does.
-var formatDirective = regexp.MustCompile(`^%[-+ #0]{0,5}[0-9]{0,2}(\.[0-9]{0,2})?[cdiouxXeEfgGs]`)
+// cutDirective returns the directive at the start of format, or "" if it is invalid. As in Lua, the width and the
+// precision have at most two digits.
+func cutDirective(format string) string {
+	length := 1
+	accept := func(characters string, maxCount int) bool {
+		start := length
+		for length < min(len(format), start+maxCount) && strings.IndexByte(characters, format[length]) >= 0 {
+			length++
+		}
+		return length > start
+	}
+	const digits = "0123456789"
+	accept("-+ #0", 5)
+	if accept(digits, 2); accept(".", 1) {
+		accept(digits, 2)
+	}
+	if !accept("cdiouxXeEfgGs", 1) {
+		return ""
+	}
+	return format[:length]
+}
 
 // directiveSteps is the cost of a directive of string.format. One for a float can need arbitrary precision.
 const (
@@ -110,7 +128,7 @@ func (r *Runtime) formatString(*lua.LState) int {
 			continue
 		}
 		r.charge(directiveSteps)
-		directive := formatDirective.FindString(format[:min(len(format), 12)])
+		directive := cutDirective(format)
 		if directive == "" {
 			r.fail("string.format has an invalid directive at %.12q", format)
 		}
