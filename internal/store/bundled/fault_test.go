@@ -1,6 +1,7 @@
 package bundled
 
 import (
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -45,11 +46,11 @@ func (w *workload) applyBatches(count int) {
 	for range count {
 		decisions := []*storetest.Decision{w.NewLoser(storetest.Put(w.newKey(), "lost"))}
 		for range 20 {
-			value := strings.Repeat(w.newKey(), 1+w.random.IntN(400))
+			valueBytes := len(w.newKey()) * (1 + w.random.IntN(400))
 			decisions = append(
 				decisions,
-				w.NewWinner(storetest.Put(w.newKey(), value), storetest.Delete(w.newKey()),
-					storetest.Put(w.newKey(), value)),
+				w.NewWinner(storetest.Put(w.newKey(), newRandomValue(valueBytes)), storetest.Delete(w.newKey()),
+					storetest.Put(w.newKey(), newRandomValue(valueBytes))),
 			)
 		}
 		start := w.newKey()
@@ -59,6 +60,13 @@ func (w *workload) applyBatches(count int) {
 		)
 		w.Apply(decisions...)
 	}
+}
+
+// newRandomValue returns a value that the log cannot compress.
+func newRandomValue(byteCount int) string {
+	value := make([]byte, byteCount)
+	_, _ = cryptorand.Read(value)
+	return string(value)
 }
 
 // applyUntil applies batches until check returns nil.
@@ -239,8 +247,7 @@ func TestLogIsKeptForAbsentCopy(t *testing.T) {
 		config.LogRetentionBytes = 1 << 30
 	}))
 	w := c.startWorkload()
-	// After compression, these have twice the bytes between two truncation points.
-	w.applyBatches(20)
+	w.applyBatches(5)
 	for _, process := range c.processes {
 		require.NoError(t, process.shards.GetStore().GetEngine().WaitForSequence(c.newContext(), w.State.Sequence))
 		time.Sleep(2 * timing.MaintenanceInterval)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -250,7 +249,7 @@ func TestInterruptedReplayLeavesNoStaleRow(t *testing.T) {
 	w.Apply(w.NewWinner(storetest.Put(key, "first")))
 	// These batches exceed one group of the replay.
 	for index := range 40 {
-		w.Apply(w.NewWinner(storetest.Put(fmt.Sprint("b~", index%2), strings.Repeat("v", txn.MaxValueBytes))))
+		w.Apply(w.NewWinner(storetest.Put(fmt.Sprint("b~", index%2), newRandomValue(txn.MaxValueBytes))))
 	}
 	w.truncateOtherLogs(w.Apply(w.NewWinner(storetest.Put(key, "second"))).Sequence)
 	first := c.getTopology().Shards[0].Extent
