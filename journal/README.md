@@ -71,6 +71,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [The cost of a shard copy](copy-cost.md)
 - [The number of queue partitions](partition-count.md)
 - [Messages that follow the load](message-count.md)
+- [Digests instead of a mesh of reports](report-digests.md)
 - [A shard that no store served](shard-recovery.md)
 - [A disk that keys have filled](full-disk.md)
 - [Zones, and shards that split, merge and move by themselves](automatic-placement.md)

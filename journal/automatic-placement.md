@@ -120,3 +120,22 @@ because only some stores had made their first checkpoint. So 60 s of appends now
 
 Slower moves were rejected: in the runs with
 and without imports, the uneven stores cost about as much latency as the imports did.
+
+## A balanced cluster that kept moving
+
+12 stores with equal shards and 2.4 GB changed their topology 84 times in four minutes. At a sixteenth of that size
+(`PLAYERS=125000 SHARDS=12 INIT_FLAGS=--dedicated-log STORE_FLAGS='--min-shard-size 2MiB --copy-rate 4MiB'
+scripts/bench-store-count.sh 15 3000`), there were 35 changes and 22 new copies in 150 s. The shares of each round showed four causes:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A size has only the rows of the last checkpoint, and stores make theirs at different times. | Shares of 0.01 to 2.45 in a cluster that was exactly even. 12 moves followed, and 5 more repaired the load that those had shifted. | A store must be an outlier in bytes for 40 rounds. |
+| The last seconds of the load looked like a hot shard. Its size was still zero, so the rule that waits for as long as a move takes did not wait. | 4 moves | The same for load, with 20 rounds |
+| One noisy round passed the tolerance. | A move after 100 s, at a load of 0.85 | The same. The rounds count per store, because among 200 stores some store is always an outlier. |
+| Shards passed the split limit one by one, and each completed move was a change. | 9 changes with a single split | Splits are made together. With digests, changes are 0.9 s apart. |
+
+`TestBalancedClusterMovesNothingAfterItsLoad` staggers the first checkpoints in the model. It moved 3.0 GB before. With
+the outlier rounds it still moved 0.1 GB, at the peaks of the sawtooth of overwritten rows, because any share outside 15%
+had counted toward those rounds. They now count only beyond what such rows can explain, and nothing moves.
+
+The price is that a real difference is corrected 20 to 40 s later. An added store and a shard that is appended to do not wait.

@@ -1,0 +1,52 @@
+# Digests instead of a mesh of reports
+
+All figures are model-run, from `scripts/bench-store-count.sh` with one shard per store. "Busy" is a 32-core machine that ran other tests at the same time.
+
+## Problem
+
+Every store sent ten reports per second to every other one, over three connections each. Before `seqkv init`, each also probed every address of `--peers` for a Raft group. 183 empty stores had 3,000 sockets and 18,000 packets per second each, and `init` failed. On one machine, 48 idle stores took 6.3 cores.
+
+## Design
+
+[Membership](../docs/internals/membership.md) has the rules. The choices:
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Who collects the reports? | Every replica of partition 0, by itself | The leader alone is missing when status and recovery are needed most. Gossip detects a failure in log N rounds, and gives a safe stop no bound on the age of what it knows. |
+| To how many replicas does a store report? | To all | With one, the death of a replica makes a third of the stores look dead until they have moved. |
+| Who dials? | The subscriber, as in the mesh. So each pair has two sets of connections. | One shared connection saves an acknowledgment per exchange, about 12 of 100 packets. But the log's view would then no longer be the one that recovery, truncation and placement were tested with. |
+| What does a digest carry? | Whole reports, once they differ significantly. An unknown field is significant. | A list of the fields that matter would silently omit the next one. A rotating refresh of the counters was unnecessary once status asked a log replica. |
+| Small clusters | Up to nine stores keep the mesh, as the case in which everyone is a neighbor | Digests everywhere would change the detection times of every existing fault test, and gain under one core. `--relay-stores` lets tests use digests with five stores. |
+| Who takes nodes? | A flag in the topology | "The first 24" keeps a lost store, and changes with each removal. The flag is also the gate for cluster version 6. |
+| Links for reads | Open but silent in a relay, on demand elsewhere. Use starts the verification. | On demand everywhere, the first hedge to another copy would fail. A heartbeat on each is the mesh again. |
+| `--peers` with 200 addresses | Two per second, and whoever dials in | A fixed first few may all be empty or gone. |
+
+Only the holders of partitions act on exact counters: recovery compares applied batches, and truncation durable ones. They still hear every store directly. A process that has just become such a holder uses forwarded reports for one more second, but a restarted one does not. Otherwise a forced recovery could take all stores for live with old values of `client_version`.
+
+A safe stop needs reports that are newer than its request. A forwarded report has no time, but it arrives in one frame with the report of a log replica, whose time then stands for it. The stop waits 150 ms longer for the pacing.
+
+## What each step gained
+
+200 idle stores, busy machine, one run each.
+
+| Step | Cores | Packets per second and store |
+|---|---|---|
+| Digests, 24 relays, paced reports | Never ready under a load average of 300. Each change of readiness made all stores build a view and a routing table. | |
+| Passes rest, a digest wakes no store without nodes, and tables follow a revision | 6.8 | 107 |
+| The revision is computed after the leaders; slower polls without nodes; renewals of the lease wait for the next report; the forwarded part of a view is reused (measured together) | 4.2 | 99 |
+| A phase per process; at most 128 sockets per measurement of loss | 3.8 | 99 |
+
+## Wrong guesses
+
+- **The revision looked as if noise defeated it.** The cause was a bug: it compared the leaders of the previous view with those of a view that had none yet, so every view counted as changed.
+- **Ticks at multiples of the wall clock** share the wake-ups of one process, but also those of all processes. 200 reports then reached a log replica at once, the shortest round trip rose to 3 ms, idle stores gained penalties of up to 29%, and each penalty went to everyone. The monitor now has a phase from the store's name, and a log replica spreads its reports over five ticks.
+- **The median for the penalty** was over all stores. With 176 of them serving no nodes, it was a read latency of zero, and any busy relay would have counted as slow. Stores are now compared within their role.
+- **The sequencer** measured the loss of every socket of its process at each renewal. In a log replica of 200 stores that was 45 ms per second, on the goroutine that decides batches.
+- **Under load, sorting the key samples** took 5% of the CPU of 48 stores, because each store sorts the same number however little it serves. Only the newest window is sorted now.
+
+## What remains
+
+- A store that is storage only learns the last batch every 250 ms, so it reports a lag below that as zero, and flow control hears of a larger one up to 600 ms late.
+- Each idle store still gets ten heartbeats per second on its stream of batches, and a loaded one a chunk every 10 ms.
+- A checkpoint, and each new topology, changes the report of every store, and each change goes to all. That is about 100 bytes per pair.
+- A topology is sent whole. At 200 stores and 2 TB it has about 1,200 shards.
