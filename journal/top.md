@@ -31,6 +31,11 @@ because at 300,000 reads per second one sample stands for about 100 per second.
 Stages are differences of Prometheus histograms. The slowest process of each stage is reported, not a merged quantile, since that
 also says where to look. Metrics have only the rate of the busiest key, because the monitor token must see no key.
 
+## Losing attempts
+
+A write was counted when its entry passed, so a contended key showed 6,131 writes per second where 34 committed. Its samples now share a flag that the verdict sets.
+Holding the samples back until then would have needed a second bound, because the probability falls only as samples are added. Each verdict costs one lookup in a small map.
+
 ## Cost
 
 One run each of `seqkv bench --players 200000 --duration 32s --profile-dir`, three stores, on 20 cores of a machine whose other
