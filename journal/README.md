@@ -38,6 +38,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [Batches keep arrival order](batch-reordering.md)
 - [The conflict window is a log of writes with hash chains](conflict-window.md)
 - [Fair retries](fair-retries.md)
+- [Contention stays on its key](contention.md)
 - [The serial stage](serial-stage.md)
 - [Scripts in the sequencer](scripts.md)
 - [The lease is two slots that any store process may time](lease-slots.md)
