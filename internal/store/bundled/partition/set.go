@@ -179,7 +179,7 @@ func (s *Set) openReplica(ctx context.Context, partition uint32, layout *cluster
 		Endpoint:     s.config.Endpoint,
 		Seeds:        seeds,
 		StateMachine: local,
-		// The freshness barrier needs the read index of partition 0.
+		// The freshness barrier needs the leader of partition 0 to know of each commit first.
 		HasPairCommit: partition != 0,
 		RefusesLoss:   partition != 0,
 		// The commit log reveals what any other partition lacks.
