@@ -90,6 +90,16 @@ One VM with 32 cores, three stores, 8 s per run, `seqkv bench --players 100000`.
 
 The goal for trades is 1.25 times. Beside endless scripts they have 1.04, 1.23 and 1.24 times. Beside the ledger they have 1.18, **1.28** and **1.35** times; those scripts never use the bucket, and double the number of commits.
 
+On four cores of a busy machine:
+
+| Case | Result |
+|---|---|
+| Serial stage per ledger script (`BenchmarkScripts`) | 3.9, 3.9, 3.1 µs; 7.6, 8.8, 7.7 µs if it rewrites a JSON object |
+| `--workload auction-script --nodes 4 --rate 2000 --node-delay 5ms` | p50 8 ms; slowest bid 40, 80, 62 ms; none failed |
+| The same with 2.5 ms on the packets of both nodes and stores | p50 19 to 21 ms; slowest bid 39, **143**, 96 ms |
+| A script at its limit (`BenchmarkLimits`) | Up to 2.7 ms |
+| Compiling 16 KiB (`BenchmarkCompile`) | Up to 16 ms, and 51 ms for 3,500 different constants |
+
 ## What remains
 
 - A source is compiled in the serial stage. The bucket pays for it, but a first call of a 16 KiB script stalls all commits for its compilation. Compiling beside the stage needs entries that wait by themselves.
