@@ -16,6 +16,23 @@ router, session or resend of its own. A node sees it as one more address for its
 The relay also keeps an ordinary client of the stores. That identifies the cluster by a majority of the addresses, as a node does,
 tells PostgreSQL and cluster version 5 apart from a cluster that has relays, and supplies the lease duration and the outcome retention.
 
+## What it gains
+
+These are three alternated runs of 8 s of `seqkv bench --stores 6 --dedicated-log --nodes 24 --rate 800 --node-delay 3ms
+--store-delay 3ms --players 50000`, on four cores of a machine with a load average of 57 to 82. The rate is low so that those cores
+are not the limit. [Pacing](commit-pacing.md) has runs at 3,000 tx/s on a quiet machine.
+
+| Commit | `--relays` | p50, ms | p99, ms | Packets per transaction |
+|---|---|---|---|---|
+| `97845f1` | None | 53.2, 49.9, 48.9 | 77, 70, 65 | 41 to 42 |
+| `ee577658`: only this change | 4 | 44.3, 43.5, 44.0 | 79, 68, 72 | 42 to 43 |
+| `885eea9b`: also entries to all replicas, recent writes and pacing | 0 | 44.0, 42.9, 41.5 | 80, 61, 58 | 50 |
+| `885eea9b` | 4 | 28.5, 25.8, 28.3 | 54, 43, 58 | 48 |
+
+The expectation was the 12 ms of four hops. Alone, the relay gained only 5 to 9 ms: without storage it had no write filters, so it
+asked the copies only after the barrier, which gave two of the hops back. With recent writes from the log it gains 13 to 17 ms. At this
+rate almost no two messages share a packet, so these runs do not show aggregation.
+
 ## Rights
 
 A game host must not hold the cluster certificate.
