@@ -53,6 +53,8 @@ type propertyRun struct {
 	// addressees has every acknowledged entry, and unanswered the resolve time of those without a verdict.
 	addressees map[waiterKey]bool
 	unanswered map[waiterKey]time.Duration
+	// mayHaveLongQueue says that this holder has had enough entries without a verdict for a long queue.
+	mayHaveLongQueue bool
 	// deadlineResults is read from the store at some step, and supplied at a later one.
 	deadlineResults []*pb.ReadResult
 }
@@ -233,9 +235,14 @@ func (r *propertyRun) acknowledge() error {
 		}
 		delete(r.unanswered, key)
 	}
+	const longQueueLength = 32
+	maxDelay := reservation.MaxDelay
+	if r.mayHaveLongQueue = r.mayHaveLongQueue || len(r.unanswered) >= longQueueLength; r.mayHaveLongQueue {
+		maxDelay = reservation.MaxQueuedWait
+	}
 	for key, since := range r.unanswered {
 		r.store.Coverage["withheld"]++
-		if resolveTime-since >= max(reservation.MaxDelay, reservation.MaxQueuedWait) {
+		if resolveTime-since >= maxDelay {
 			return fmt.Errorf("transaction %s of origin %d has no verdict after %s", key.id,
 				key.origin, resolveTime-since)
 		}
@@ -252,6 +259,7 @@ func (r *propertyRun) failOver() {
 	r.standbyFloor, r.cursor = r.store.State.Version, store.GetCursor(r.store.State, 0)
 	r.prepared, r.resolved, r.committed, r.deadlineResults = nil, nil, nil, nil
 	clear(r.unanswered)
+	r.mayHaveLongQueue = false
 }
 
 func runProperty(seed uint64, hasDeadlines, hasTimeouts, hasScripts bool) (map[string]int, error) {
