@@ -31,7 +31,7 @@ A safe stop needs reports that are newer than its request. A forwarded report ha
 
 | Step | Cores | Packets per second and store |
 |---|---|---|
-| Digests, 24 relays, paced reports | Never ready under a load average of 300. Each change of readiness made all stores build a view and a routing table. | |
+| Digests, 24 relays, paced reports | Not steadily ready within a minute, at a load average above 300. Each change of readiness made all stores build a view and a routing table. | |
 | Passes rest, a digest wakes no store without nodes, and tables follow a revision | 6.8 | 107 |
 | The revision is computed after the leaders; slower polls without nodes; renewals of the lease wait for the next report; the forwarded part of a view is reused (measured together) | 4.2 | 99 |
 | A phase per process; at most 128 sockets per measurement of loss | 3.8 | 99 |
@@ -49,4 +49,4 @@ A safe stop needs reports that are newer than its request. A forwarded report ha
 - A store that is storage only learns the last batch every 250 ms, so it reports a lag below that as zero, and flow control hears of a larger one up to 600 ms late.
 - Each idle store still gets ten heartbeats per second on its stream of batches, and a loaded one a chunk every 10 ms.
 - A checkpoint, and each new topology, changes the report of every store, and each change goes to all. That is about 100 bytes per pair.
-- A topology is sent whole. At 200 stores and 2 TB it has about 1,200 shards.
+- A topology is sent whole. At 200 stores and 2 TB it has more than 1,024 shards.

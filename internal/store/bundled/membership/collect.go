@@ -100,8 +100,7 @@ func (t *Tracker) selectReport(
 	}
 	// A process that is being replaced may share p with its successor.
 	if p.GetName() == name {
-		// A store that takes nodes, and an observer, must be able to turn to any copy at once.
-		p.readLink.setPlan(isForwarded, !plan.isStorageOnly && plan.shardHolders[name])
+		p.readLink.setPlan(isForwarded, plan.needsReadLinks && plan.shardHolders[name] && !isNeighbor)
 	}
 	if isForwarded && !isLive {
 		return receivedReport{Report: forwarded.Report}, !p.readLink.hasFailed.Load()

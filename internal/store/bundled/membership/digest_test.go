@@ -84,3 +84,19 @@ func TestProcessIsLiveWhileAnyReplicaHearsIt(t *testing.T) {
 	require.True(t, best.IsLive)
 	require.EqualValues(t, 2, best.Report.SendTime)
 }
+
+func TestRelaysOfLargeClusterUseAllQueuePartitions(t *testing.T) {
+	const processCount, partitionCount, relayCount = 200, 3, 24
+	view := &View{Topology: &clusterpb.Topology{UsesDigests: true}, Reports: map[string]*clusterpb.Report{}}
+	view.Topology.Processes = make([]*clusterpb.Process, processCount)
+	for partition := range uint32(partitionCount) {
+		name := fmt.Sprint("leader-", partition)
+		view.Topology.Partitions = append(view.Topology.Partitions, &clusterpb.Partition{IsCreated: true})
+		view.Leaders, view.Reports[name] = append(view.Leaders, Leader{Partition: partition, Name: name}), &clusterpb.Report{}
+	}
+	counts := make([]int, partitionCount)
+	for view.Rank = range relayCount {
+		counts[view.selectQueueLeader().Partition]++
+	}
+	require.Equal(t, []int{8, 8, 8}, counts)
+}

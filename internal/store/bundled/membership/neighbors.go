@@ -43,6 +43,8 @@ type linkPlan struct {
 	isSharded                                       bool
 	rank                                            int
 	isNeighborOfAll, isStorageOnly, forwardsReports bool
+	// needsReadLinks says that it may have nodes, whose reads must be able to turn to any copy at once.
+	needsReadLinks bool
 }
 
 // getPlan returns the plan for layout.
@@ -86,6 +88,7 @@ func (t *Tracker) getPlan(layout *clusterpb.Topology) *linkPlan {
 	if plan.isSharded = shardProcessCount > int(layout.GetReplicaCount()); t.observer != nil && layout != nil {
 		plan.rank = t.getObserverRank(layout)
 	}
+	plan.needsReadLinks = t.observer != nil || (plan.processes[t.name] != nil && !plan.isStorageOnly)
 	slices.Sort(addresses)
 	plan.fallbackAddresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool {
 		return address == t.config.Address

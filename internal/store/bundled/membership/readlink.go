@@ -25,7 +25,8 @@ type readLink struct {
 	signal chan struct{}
 	// isUsed says that the link was requested since its last check.
 	isUsed atomic.Bool
-	// isPossible says that a digest has the peer as live, and isPlanned that the link is then kept open without work.
+	// isPossible says that a digest has the peer as live, so that it may be dialed, and isPlanned that the link is kept
+	// open without work.
 	isPossible, isPlanned atomic.Bool
 	// hasFailed says that the link is silent or cannot be dialed.
 	hasFailed atomic.Bool
@@ -105,7 +106,8 @@ func (t *Tracker) connectReadLink(ctx context.Context, p *Peer) error {
 	l.caller.Store(caller)
 	defer l.caller.Store(nil)
 	t.setReadLinkFailure(l, false)
-	for lastUse := time.Now(); l.isPossible.Load() && (l.isPlanned.Load() || time.Since(lastUse) < readLinkIdleTimeout); {
+	// The link outlasts isPossible, which also ends while this process hears no log replica.
+	for lastUse := time.Now(); l.isPlanned.Load() || time.Since(lastUse) < readLinkIdleTimeout; {
 		if l.isUsed.Swap(false) {
 			t.awaitAnswer(l, caller)
 			lastUse = time.Now()

@@ -166,6 +166,10 @@ func (v *View) selectQueueLeader() Leader {
 		}
 		return v.Leaders[0]
 	}
+	if v.Topology.UsesDigests {
+		// The stores that take nodes usually have the lowest ranks.
+		return usable[v.Rank%len(usable)]
+	}
 	return usable[v.Rank*len(usable)/len(v.Topology.Processes)]
 }
 
