@@ -80,6 +80,16 @@ In those six runs, beside 10,000 tx/s among 200,000 players, 1,000 tx/s of unrel
 | 1.0 | 11.3, 6.8, 6.5, 6.3, 6.8, 7.2 | 14 to 17% | 1.3 |
 | 1.2 | 7.5, 6.8, 8.1, 6.6, 6.4, 6.9 | 45 to 49% | 1.3 to 1.5 |
 
+Those runs preceded the races on a slow network. Against the previous release, alternated on three cores of a busy machine, with 12 nodes, 1,500 tx/s among 40,000 players and
+300 tx/s of unrelated ones. The new code also has the other changes of the commit and read paths.
+
+| Code | Unrelated p99 at Zipf 0.5, ms | At 1.2 | Attempts per arrival at 1.2 | Commits per second at 1.2 | CPU per commit at 0.5, µs |
+|---|---|---|---|---|---|
+| `97845f1` | 17, 24, 21 | 240, 117, 519 | 7.1, 7.1, 7.6 | 1,036, 1,080, 1,040 | 1,328, 1,379, 1,446 |
+| With queues | 27, 15, 38 | 31, 22, 47 | 1.4, 1.4, 1.5 | 1,063, 1,115, 1,066 | 1,458, 1,367, 1,327 |
+
+Nothing was refused at Zipf 0.5. Rates above 11,000 tx/s with skew, and stalls under full load, were not run.
+
 At a round trip of 5 ms on every link, with 12 nodes and 300 per second offered, on three cores of a busy machine, alternated:
 
 | Code | One client | Commits per second | Attempts per arrival | p50 of all answers |
@@ -88,6 +98,9 @@ At a round trip of 5 ms on every link, with 12 nodes and 300 per second offered,
 | With queues | 35, 38, 34 | 38, 35, 36 | 2.0 to 2.4 | 0.4 s |
 
 So where CPU is plentiful, the unbounded race committed a third more on that key, for six times the attempts.
+
+Clients of the network API have no refusal before the enqueue. In single runs at 1,500 per second on three saturated cores, the key committed 84% of one client's rate with embedded nodes,
+59% through `Dial`, 41% through gRPC, 51% through RESP and 49% on PostgreSQL. No transaction gave up.
 
 ## What stands in the way of 90% on loopback
 
