@@ -97,6 +97,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [Erasure](erasure.md)
 - [Long snapshots](long-snapshots.md)
 - [Backup and restore](backup.md)
+- [Bulk data bypasses the log](bulk-loads.md)
 
 ## PostgreSQL
 

@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/bench/workload"
 	"github.com/seqkv/seqkv/internal/bulkload"
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // playerBytes is about the size of the keys and values of one player.
@@ -83,8 +84,8 @@ func loadInBulk(ctx context.Context, db *seqkv.DB, options LoadOptions) error {
 		Progress: options.Progress, Description: "load",
 	})
 	switch {
-	case errors.Is(err, bulkload.ErrRangeNotEmpty):
-		// A load by transactions was interrupted.
+	case errors.Is(err, bulkload.ErrRangeNotEmpty), errors.Is(err, txn.ErrPermissionDenied):
+		// A load by transactions was interrupted, or this process has only a node certificate.
 		return errNoBulkLoad
 	case err != nil:
 		return err

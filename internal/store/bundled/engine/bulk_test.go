@@ -305,3 +305,18 @@ func TestInvalidRunsAreRefused(t *testing.T) {
 	m.enterPhase(pb.BulkLoad_PHASE_ABANDONED)
 	require.Empty(t, m.engine.Read(&pb.ReadRequest{Scan: &pb.ScanRange{Limit: 1}}).Rows)
 }
+
+func TestRunAddsItsDeadlinesToTheIndex(t *testing.T) {
+	m := &bulkModel{t: t, engine: openEngine(t, Options{}), states: []map[string]string{{}}}
+	m.load = &pb.BulkLoad{Number: 1, Start: makeKey(0), End: makeKey(9)}
+	m.enterPhase(pb.BulkLoad_PHASE_STAGING)
+	rows := []*pb.Row{{Key: makeKey(1), Version: 1}, {Key: makeKey(2), Version: 1, ExpireTime: 500}}
+	require.NoError(t, addRun(t, m.engine, newRunChunk(t, 1, store.GetBulkRange(m.load), rows)))
+	m.engine = reopenEngine(t, m.engine)
+	m.enterPhase(pb.BulkLoad_PHASE_ACTIVE)
+	result := m.engine.Read(&pb.ReadRequest{ExpiryScan: &pb.ExpiryScan{
+		Start: store.AppendExpiryEntry(nil, 0, nil), End: store.AppendExpiryEntry(nil, 1000, nil), Limit: 10,
+	}})
+	require.Equal(t, [][]byte{store.AppendExpiryEntry(nil, 500, makeKey(2))}, result.ExpiryEntries)
+	require.EqualValues(t, 500, m.engine.Read(&pb.ReadRequest{Scan: &pb.ScanRange{Limit: 2}}).Rows[1].ExpireTime)
+}

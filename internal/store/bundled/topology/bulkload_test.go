@@ -1,0 +1,72 @@
+package topology_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology/topologytest"
+)
+
+func newSpreadRequest(byteCount uint64) *clusterpb.SpreadRequest {
+	request := &clusterpb.SpreadRequest{Range: &clusterpb.KeyRange{Start: []byte("p/"), End: []byte("p0")}, ByteCount: byteCount}
+	for index := range 30_000 {
+		request.SplitKeys = append(request.SplitKeys, fmt.Appendf(nil, "p/%05d", index))
+	}
+	return request
+}
+
+func TestSpreadGivesEachProcessAnEqualShare(t *testing.T) {
+	for _, zoneCount := range []int{0, 3} {
+		processes := topologytest.NewProcesses(0, 201)
+		for index := range len(processes) * min(zoneCount, 1) {
+			processes[index].Zone = fmt.Sprint("zone-", index%zoneCount)
+		}
+		layout, err := topology.PlanCluster("id", processes, &clusterpb.InitRequest{HasDedicatedLog: true})
+		require.NoError(t, err)
+		earlierMembers, request := layout.Shards[0].Placement.Members, newSpreadRequest(2<<40)
+		require.NoError(t, topology.PlanSpread(layout, request, 32<<20, topologytest.IsAlwaysLive))
+		require.NoError(t, topology.Validate(layout))
+		copyCounts := make(map[string]int)
+		for _, shard := range layout.Shards[1 : len(layout.Shards)-1] {
+			require.Subset(t, topology.GetHolders(shard.Placement), earlierMembers)
+			require.InEpsilon(t, (1<<32)/len(layout.Shards), shard.Extent.SlotEnd-shard.Extent.SlotStart, 0.01)
+			for _, name := range shard.Placement.Members {
+				copyCounts[name]++
+			}
+		}
+		require.Equal(t, slices.Repeat([]int{15}, 198), slices.Collect(maps.Values(copyCounts)), "%d zones", zoneCount)
+		repeated := layout.CloneVT()
+		require.NoError(t, topology.PlanSpread(repeated, request, 32<<20, topologytest.IsAlwaysLive))
+		require.True(t, layout.EqualVT(repeated))
+	}
+}
+
+func TestLeavingCopiesStayUntilTheMembersHaveAppliedTheActivation(t *testing.T) {
+	layout := topologytest.NewMovingTopology(t)
+	isSettled := func(load *pb.BulkLoad, appliedSequence uint64) bool {
+		next, reports := layout.CloneVT(), topologytest.NewReports(layout, 90, 90, 90, 90)
+		for _, report := range reports {
+			report.AppliedSequence = appliedSequence
+		}
+		topology.PlanProgress(next, reports, reports, 0)
+		topology.KeepStagedCopies(next, layout, load, reports)
+		require.NoError(t, topology.Validate(next))
+		return len(next.Shards[0].Placement.Leaving) == 0
+	}
+	newLoad := func(phase pb.BulkLoad_Phase, activationSequence uint64) *pb.BulkLoad {
+		return &pb.BulkLoad{End: []byte("z"), Phase: phase, RequestedPhase: phase, ActivationSequence: activationSequence}
+	}
+	require.True(t, isSettled(nil, 90))
+	require.True(t, isSettled(newLoad(pb.BulkLoad_PHASE_RESERVED, 0), 90))
+	require.False(t, isSettled(newLoad(pb.BulkLoad_PHASE_STAGING, 0), 90))
+	require.False(t, isSettled(newLoad(pb.BulkLoad_PHASE_ACTIVE, 91), 90))
+	require.True(t, isSettled(newLoad(pb.BulkLoad_PHASE_ACTIVE, 91), 91))
+	require.True(t, isSettled(newLoad(pb.BulkLoad_PHASE_ABANDONED, 0), 90))
+}
