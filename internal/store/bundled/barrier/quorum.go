@@ -136,14 +136,12 @@ func (b *Quorum) sendRound(round *Round, view *membership.View, now time.Time) {
 	}
 	var retryOnce sync.Once
 	retry := func(err error) { retryOnce.Do(func() { go b.retryRound(round, err) }) }
-	timer := time.AfterFunc(timeout, func() {
-		if caller := leader.Peer.GetLink(membership.LinkControl); caller != nil && caller.GetIdleTime() >= timeout {
-			leader.Peer.MarkSuspect()
-		}
-		retry(errProbeTimeout)
-	})
+	// The timer starts last, because its retry can finish round before this function continues.
+	var timer atomic.Pointer[time.Timer]
 	round.onFinish = func() {
-		timer.Stop()
+		if started := timer.Load(); started != nil {
+			started.Stop()
+		}
 		if leader.IsLocal {
 			b.namedInterval.Store(int64(b.intervals.addProbe(time.Now())))
 		} else if round.result.interval != 0 {
@@ -156,6 +154,12 @@ func (b *Quorum) sendRound(round *Round, view *membership.View, now time.Time) {
 		}
 		b.sendAndUnlock()
 	}
+	timer.Store(time.AfterFunc(timeout, func() {
+		if caller := leader.Peer.GetLink(membership.LinkControl); caller != nil && caller.GetIdleTime() >= timeout {
+			leader.Peer.MarkSuspect()
+		}
+		retry(errProbeTimeout)
+	}))
 	if round.isFresh && (leader.Peer.IsSuspect(now) || !view.IsLive(leader.Name)) {
 		retry(membership.ErrNoLeader)
 	} else {
