@@ -301,6 +301,11 @@ var plantedBugs = []plantedBug{
 		layout: "archive", faults: "crash", expected: `(?m)^snapshot: .*"Node":"node-`,
 	},
 	{
+		name: "activation-keeps-window", directory: "internal/sequencer/resolver",
+		original: "r.window.floor = r.window.version\n", replacement: "",
+		layout: "bulk", faults: "crash-loader", expected: `bulk: `,
+	},
+	{
 		name: "restore-keeps-deleted-keys", directory: "internal/archive",
 		original: "if change.Kind == txn.MutationDelete {", replacement: "if false {",
 		layout: "archive", faults: "crash-archiver", expected: `(?m)^snapshot: .*"Node":"restore"`,

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -81,15 +82,38 @@ func PlanSpread(
 			placements = append(placements, shard.Placement)
 		}
 	}
-	// Consecutive shards are on different processes, because the rows in use may be adjacent.
-	for group := range slices.Chunk(placements, len(processes)) {
-		spreadPlacements(group, processes, topology.ReplicaCount)
-	}
+	fillInTurn(topology, placements, processes)
 	for _, placement := range placements {
 		placement.Leaving = slices.DeleteFunc(placement.Leaving, func(name string) bool { return IsMember(placement, name) })
 	}
 	AssignMembers(topology, isAvailable, isNeverLost, nil)
 	return nil
+}
+
+// fillInTurn gives placements their members, so that consecutive ones are on different processes. The rows in use may be
+// adjacent. processes is a result of interleaveGroups.
+func fillInTurn(topology *clusterpb.Topology, placements []*clusterpb.Placement, processes []*clusterpb.Process) {
+	rules, namesByGroup := newSpreadRules(topology), make(map[int][]string)
+	for _, process := range processes {
+		namesByGroup[rules.groups[process.Name]] = append(namesByGroup[rules.groups[process.Name]], process.Name)
+	}
+	minSize, maxSize := len(processes), 0
+	for _, names := range namesByGroup {
+		minSize, maxSize = min(minSize, len(names)), max(maxSize, len(names))
+	}
+	if len(namesByGroup) != int(topology.ReplicaCount) || minSize == maxSize ||
+		float64(maxSize) > float64(minSize)*(1+tolerance/2) {
+		for part := range slices.Chunk(placements, len(processes)) {
+			spreadPlacements(part, processes, topology.ReplicaCount)
+		}
+		return
+	}
+	// With unequal read groups, the last processes and the first share one, and a Planner would move their copies.
+	for _, group := range slices.Sorted(maps.Keys(namesByGroup)) {
+		for index, placement := range placements {
+			placement.Members = append(placement.Members, namesByGroup[group][index%len(namesByGroup[group])])
+		}
+	}
 }
 
 // splitEvenly splits the shards at keys, which ascend, and reports whether it added any. The parts of a shard get equal

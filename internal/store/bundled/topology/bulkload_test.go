@@ -48,6 +48,23 @@ func TestSpreadGivesEachProcessAnEqualShare(t *testing.T) {
 	}
 }
 
+func TestSpreadGivesEachUnequalReadGroupOneCopy(t *testing.T) {
+	layout, err := topology.PlanCluster("id", topologytest.NewProcesses(0, 200), &clusterpb.InitRequest{})
+	require.NoError(t, err)
+	require.NoError(t, topology.PlanSpread(layout, newSpreadRequest(2<<40), 32<<20, topologytest.IsAlwaysLive))
+	copyCounts := make(map[string]int)
+	for _, shard := range layout.Shards[1 : len(layout.Shards)-1] {
+		groups := make(map[int]bool)
+		for _, name := range shard.Placement.Members {
+			groups[topology.GetReadGroup(layout, slices.Index(layout.Processes, topology.FindProcess(layout, name)))] = true
+			copyCounts[name]++
+		}
+		require.Len(t, groups, 3)
+	}
+	require.Len(t, copyCounts, 200)
+	require.Subset(t, []int{14, 15, 16}, slices.Collect(maps.Values(copyCounts)))
+}
+
 func TestLeavingCopiesStayUntilTheMembersHaveAppliedTheActivation(t *testing.T) {
 	layout := topologytest.NewMovingTopology(t)
 	isSettled := func(load *pb.BulkLoad, appliedSequence uint64) bool {
