@@ -68,6 +68,7 @@ are in [docs/performance.md](../docs/performance.md).
 
 - [Partitions, barriers and the commit log on networked machines](scale-out.md)
 - [Hops and packets of a sharded transaction](sharded-reads.md)
+- [Recent writes from the log](recent-writes.md)
 - [Copying a shard while the log runs](shard-copies.md)
 - [The cost of a shard copy](copy-cost.md)
 - [The number of queue partitions](partition-count.md)

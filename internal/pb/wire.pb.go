@@ -1097,7 +1097,7 @@ type View struct {
 	OutcomeRetention int64 `protobuf:"varint,6,opt,name=outcome_retention,json=outcomeRetention,proto3" json:"outcome_retention,omitempty"`
 	// Set by a server that is not ready. Clients use it only if they must.
 	IsAvoided bool `protobuf:"varint,7,opt,name=is_avoided,json=isAvoided,proto3" json:"is_avoided,omitempty"`
-	// Store processes read from each other, which is faster if batches have a write_filter.
+	// Store processes read from each other, and each batch costs all of them some work.
 	IsSharded bool `protobuf:"varint,8,opt,name=is_sharded,json=isSharded,proto3" json:"is_sharded,omitempty"`
 	// Store processes that have a replica of the commit log.
 	LogAddresses []string `protobuf:"bytes,9,rep,name=log_addresses,json=logAddresses,proto3" json:"log_addresses,omitempty"`
@@ -1324,8 +1324,6 @@ type Batch struct {
 	Restore *Dump `protobuf:"bytes,10,opt,name=restore,proto3" json:"restore,omitempty"`
 	// The batch is refused unless it follows this record in the log.
 	Guard *Guard `protobuf:"bytes,11,opt,name=guard,proto3" json:"guard,omitempty"`
-	// A store.WriteFilter of the keys that the winners write. It is optional, and set if View.is_sharded.
-	WriteFilter []byte `protobuf:"bytes,12,opt,name=write_filter,json=writeFilter,proto3" json:"write_filter,omitempty"`
 	// Keys whose deadline has passed. If there are any, first_version deletes them, and has no outcome.
 	ExpiredKeys [][]byte `protobuf:"bytes,30,rep,name=expired_keys,json=expiredKeys,proto3" json:"expired_keys,omitempty"`
 	// State.expired_through and State.max_expire_time after the batch. Zero until a key has a deadline.
@@ -1449,13 +1447,6 @@ func (x *Batch) GetRestore() *Dump {
 func (x *Batch) GetGuard() *Guard {
 	if x != nil {
 		return x.Guard
-	}
-	return nil
-}
-
-func (x *Batch) GetWriteFilter() []byte {
-	if x != nil {
-		return x.WriteFilter
 	}
 	return nil
 }
@@ -3515,7 +3506,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x122\n" +
-	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\x86\x06\n" +
+	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\xf7\x05\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -3529,7 +3520,6 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\arestore\x18\n" +
 	" \x01(\v2\x13.seqkv.wire.v1.DumpR\arestore\x12*\n" +
 	"\x05guard\x18\v \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\x12!\n" +
-	"\fwrite_filter\x18\f \x01(\fR\vwriteFilter\x12!\n" +
 	"\fexpired_keys\x18\x1e \x03(\fR\vexpiredKeys\x12'\n" +
 	"\x0fexpired_through\x18\x1f \x01(\x03R\x0eexpiredThrough\x12&\n" +
 	"\x0fmax_expire_time\x18  \x01(\x03R\rmaxExpireTime\x12;\n" +
@@ -3538,7 +3528,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\vcommit_time\x18# \x01(\x03R\n" +
 	"commitTime\x12+\n" +
 	"\x11recovery_snapshot\x18( \x01(\fR\x10recoverySnapshot\x124\n" +
-	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\"\\\n" +
+	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoadJ\x04\b\f\x10\rR\fwrite_filter\"\\\n" +
 	"\tAddExpiry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +

@@ -335,11 +335,6 @@ func (m *Batch) CloneVT() *Batch {
 		copy(tmpBytes, rhs)
 		r.Results = tmpBytes
 	}
-	if rhs := m.WriteFilter; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.WriteFilter = tmpBytes
-	}
 	if rhs := m.ExpiredKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1575,9 +1570,6 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if !this.Guard.EqualVT(that.Guard) {
-		return false
-	}
-	if string(this.WriteFilter) != string(that.WriteFilter) {
 		return false
 	}
 	if len(this.ExpiredKeys) != len(that.ExpiredKeys) {
@@ -3616,13 +3608,6 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xf2
 		}
-	}
-	if len(m.WriteFilter) > 0 {
-		i -= len(m.WriteFilter)
-		copy(dAtA[i:], m.WriteFilter)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WriteFilter)))
-		i--
-		dAtA[i] = 0x62
 	}
 	if m.Guard != nil {
 		size, err := m.Guard.MarshalToSizedBufferVT(dAtA[:i])
@@ -5832,10 +5817,6 @@ func (m *Batch) SizeVT() (n int) {
 	}
 	if m.Guard != nil {
 		l = m.Guard.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.WriteFilter)
-	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.ExpiredKeys) > 0 {
@@ -9438,40 +9419,6 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Guard.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
-			}
-			iNdEx = postIndex
-		case 12:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WriteFilter", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.WriteFilter = append(m.WriteFilter[:0], dAtA[iNdEx:postIndex]...)
-			if m.WriteFilter == nil {
-				m.WriteFilter = []byte{}
 			}
 			iNdEx = postIndex
 		case 30:
@@ -16914,37 +16861,6 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Guard.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 12:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WriteFilter", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.WriteFilter = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
