@@ -101,12 +101,7 @@ func (r *Runtime) appendJSON(buffer []byte, value lua.LValue, depth int) []byte 
 	case lua.LString:
 		return r.appendQuoted(buffer, string(value))
 	case lua.LNumber:
-		r.checkExact(value)
-		r.charge(conversionSteps)
-		if integer := int64(value); lua.LNumber(integer) == value {
-			return strconv.AppendInt(buffer, integer, 10)
-		}
-		return strconv.AppendFloat(buffer, float64(value), 'g', -1, 64)
+		return r.appendExactNumber(buffer, value)
 	case lua.LBool:
 		return strconv.AppendBool(buffer, bool(value))
 	case *lua.LTable:

@@ -167,7 +167,8 @@ func (r *Runtime) appendKey(*lua.LState) int {
 // checkValue returns the argument at index as a value to store.
 func (r *Runtime) checkValue(index int) string {
 	if number, ok := r.state.Get(index).(lua.LNumber); ok {
-		r.checkExact(number)
+		var buffer [32]byte
+		return string(r.appendExactNumber(buffer[:0], number))
 	}
 	return r.checkString(index)
 }

@@ -17,7 +17,7 @@ import (
 func (r *Runtime) openState() {
 	state := lua.NewState(lua.Options{CallStackSize: maxCallDepth, RegistrySize: maxStackValues, SkipOpenLibs: true})
 	*r = Runtime{
-		state: state, call: r.call, result: r.result, programs: map[string]program{},
+		state: state, call: r.call, result: r.result, programs: r.programs,
 		readOnlyMarker: state.NewTable(), arrayMarker: state.NewTable(), null: state.NewUserData(),
 	}
 	r.globals = r.newLibrary(r.listBaseFunctions())
@@ -107,14 +107,50 @@ func (r *Runtime) convertToString(value lua.LValue) (string, bool) {
 	case lua.LString:
 		return string(value), true
 	case lua.LNumber:
-		r.charge(conversionSteps)
-		if integer := int64(value); lua.LNumber(integer) == value {
-			return strconv.FormatInt(integer, 10), true
-		}
-		return value.String(), true
+		return r.formatNumber(value), true
 	}
 	return "", false
 }
+
+// formatNumber rounds to 14 digits as Lua does, except for the integers that are exact.
+func (r *Runtime) formatNumber(value lua.LNumber) string {
+	r.charge(conversionSteps)
+	number := float64(value)
+	if number == math.Trunc(number) && math.Abs(number) <= maxExactInteger {
+		return strconv.FormatInt(int64(number), 10)
+	}
+	if text, ok := formatNonFinite(number); ok {
+		return text
+	}
+	return strconv.FormatFloat(number, 'g', 14, 64)
+}
+
+// formatNonFinite returns the name that Lua has for number, if that is infinite or NaN.
+func formatNonFinite(number float64) (string, bool) {
+	switch {
+	case math.IsNaN(number):
+		return "nan", true
+	case math.IsInf(number, 1):
+		return "inf", true
+	}
+	return "-inf", math.IsInf(number, -1)
+}
+
+// appendExactNumber appends a text that converts back to value. It ends the call if value may have been rounded.
+func (r *Runtime) appendExactNumber(buffer []byte, value lua.LNumber) []byte {
+	r.checkExact(value)
+	r.charge(conversionSteps)
+	if integer := int64(value); lua.LNumber(integer) == value {
+		return strconv.AppendInt(buffer, integer, 10)
+	}
+	if math.Abs(float64(value)) < 1 {
+		return strconv.AppendFloat(buffer, float64(value), 'g', -1, 64)
+	}
+	return strconv.AppendFloat(buffer, float64(value), 'f', -1, 64)
+}
+
+// numberPadding has the characters that may surround a number in a string.
+const numberPadding = " \t\n\v\f\r"
 
 // maxNumberBytes keeps the conversion of a string short.
 const maxNumberBytes = 64
@@ -129,14 +165,14 @@ func (r *Runtime) convertToNumber(value lua.LValue) (float64, bool) {
 			return 0, false
 		}
 		r.charge(conversionSteps / 2)
-		text := strings.TrimSpace(string(value))
+		text := strings.Trim(string(value), numberPadding)
 		if integer, err := strconv.ParseInt(text, 10, 64); err == nil {
 			return float64(integer), true
 		}
 		r.charge(slowConversionSteps)
-		if digits, isHexadecimal := strings.CutPrefix(strings.ToLower(text), "0x"); isHexadecimal {
-			integer, err := strconv.ParseUint(digits, 16, 64)
-			return float64(integer), err == nil
+		if strings.ContainsAny(text, "xX") {
+			number, err := strconv.ParseFloat(text+"p0", 64)
+			return number, err == nil && !strings.Contains(text, "_")
 		}
 		return r.parseFloat(text)
 	}
@@ -153,7 +189,7 @@ func (r *Runtime) parseFloat(text string) (float64, bool) {
 		r.charge(100 * slowConversionSteps)
 	}
 	number, err := strconv.ParseFloat(text, 64)
-	return number, err == nil && !math.IsInf(number, 0) && !math.IsNaN(number) && !strings.ContainsAny(text, "_xX")
+	return number, err == nil && !math.IsInf(number, 0) && !math.IsNaN(number) && !strings.Contains(text, "_")
 }
 
 // listCoercions returns the arithmetic of strings.
@@ -190,7 +226,7 @@ func (r *Runtime) newMathLibrary() *lua.LTable {
 	}
 	for name, function := range map[string]func(float64) float64{
 		"abs": math.Abs, "ceil": math.Ceil, "floor": math.Floor, "sqrt": math.Sqrt, "exp": math.Exp, "log": math.Log,
-		"log10": math.Log10, "sin": math.Sin, "cos": math.Cos, "tan": math.Tan, "asin": math.Asin, "acos": math.Acos,
+		"log10": computeLog10, "sin": math.Sin, "cos": math.Cos, "tan": math.Tan, "asin": math.Asin, "acos": math.Acos,
 		"atan": math.Atan,
 	} {
 		functions[name] = func(*lua.LState) int { return r.returnNumber(function(r.checkNumber(1))) }
@@ -199,6 +235,15 @@ func (r *Runtime) newMathLibrary() *lua.LTable {
 	library.RawSetString("huge", lua.LNumber(math.Inf(1)))
 	library.RawSetString("pi", lua.LNumber(math.Pi))
 	return library
+}
+
+// computeLog10 is exact for a power of ten, unlike math.Log10.
+func computeLog10(number float64) float64 {
+	logarithm := math.Log10(number)
+	if exponent := math.Round(logarithm); math.Abs(exponent) <= 308 && math.Pow10(int(exponent)) == number {
+		return exponent
+	}
+	return logarithm
 }
 
 func (r *Runtime) newReduction(combine func(x, y float64) float64) lua.LGFunction {
@@ -275,7 +320,10 @@ func (r *Runtime) convertArgumentToNumber(state *lua.LState) int {
 	if base := r.checkOptionalInteger(2, 10); base != 10 {
 		r.charge(slowConversionSteps)
 		if text := r.checkString(1); len(text) <= maxNumberBytes && base != 0 {
-			if integer, err := strconv.ParseInt(strings.TrimSpace(text), base, 64); err == nil {
+			if text = strings.Trim(text, numberPadding); base == 16 {
+				text = strings.TrimPrefix(strings.ToLower(text), "0x")
+			}
+			if integer, err := strconv.ParseInt(text, base, 64); err == nil {
 				return r.returnNumber(float64(integer))
 			}
 		}

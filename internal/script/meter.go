@@ -75,9 +75,10 @@ const variableCostOpcodes uint64 = 1<<lua.OP_MOVEN | 1<<lua.OP_LOADNIL | 1<<lua.
 	1<<lua.OP_GETTABLE | 1<<lua.OP_GETTABLEKS | 1<<lua.OP_SELF | 1<<lua.OP_SETTABLE | 1<<lua.OP_SETTABLEKS |
 	1<<lua.OP_NEWTABLE | 1<<lua.OP_SETLIST | 1<<lua.OP_MOD | 1<<lua.OP_POW | 1<<lua.OP_LEN | 1<<lua.OP_CONCAT |
 	1<<lua.OP_EQ | 1<<lua.OP_LT | 1<<lua.OP_LE | 1<<lua.OP_CALL | 1<<lua.OP_TAILCALL | 1<<lua.OP_RETURN |
-	1<<lua.OP_TFORLOOP | 1<<lua.OP_CLOSE | 1<<lua.OP_CLOSURE | 1<<lua.OP_VARARG
+	1<<lua.OP_TFORLOOP | 1<<lua.OP_CLOSE | 1<<lua.OP_CLOSURE | 1<<lua.OP_VARARG | 1<<lua.OP_FORPREP
 
-// getExtraSteps returns the cost of instruction beyond one step. It ends the call if instruction is not allowed.
+// getExtraSteps returns the cost of instruction beyond one step. It ends the call if instruction is not allowed, and
+// converts the operands that the interpreter would not convert as Lua does.
 func (r *Runtime) getExtraSteps(current frame, instruction uint32) int {
 	a, b, c := int(instruction>>18)&0xff, int(instruction&0x1ff), int(instruction>>9)&0x1ff
 	wideOperand := int(instruction & 0x3ffff)
@@ -110,13 +111,22 @@ func (r *Runtime) getExtraSteps(current frame, instruction uint32) int {
 	case lua.OP_CONCAT:
 		steps := 2 * elementSteps
 		for index := b; index <= c; index++ {
-			if text, ok := r.getOperand(current, index).(lua.LString); ok {
-				steps += 1 + len(text)/copiedBytesPerStep
-			} else {
-				steps += conversionSteps
+			switch operand := r.getOperand(current, index).(type) {
+			case lua.LString:
+				steps += 1 + len(operand)/copiedBytesPerStep
+			case lua.LNumber:
+				r.state.Replace(index+1, lua.LString(r.formatNumber(operand)))
 			}
 		}
 		return steps
+	case lua.OP_FORPREP:
+		for index := a; index < a+3; index++ {
+			if text, ok := r.getOperand(current, index).(lua.LString); ok {
+				if number, ok := r.convertToNumber(text); ok {
+					r.state.Replace(index+1, lua.LNumber(number))
+				}
+			}
+		}
 	case lua.OP_EQ:
 		return min(getStringLength(r.getOperand(current, b)), getStringLength(r.getOperand(current, c))) /
 			copiedBytesPerStep

@@ -22,12 +22,8 @@ const (
 	// maxCallDepth and maxStackValues bound the Lua stack.
 	maxCallDepth   = 100
 	maxStackValues = 2048
-	// maxCachedSourceBytes bounds the compiled scripts, which take up to 30 times the memory of their source.
-	maxCachedSourceBytes = 512 << 10
-	// minCachedSourceBytes is the size that a shorter source counts for.
-	minCachedSourceBytes = 256
-	maxErrorBytes        = 512
-	chunkName            = "script"
+	maxErrorBytes  = 512
+	chunkName      = "script"
 )
 
 // Value is the state of a declared key.
@@ -51,6 +47,10 @@ type Call struct {
 	ExpiryClock int64
 	// StepLimit is at most MaxSteps. Below that, it also limits the compilation.
 	StepLimit int
+	// CompilesInBackground makes a call whose compilation exceeds MaxSteps only start it, and end with
+	// StatusInterrupted and its cost. The next call with MaxSteps and an uncached source waits for that compilation, so
+	// the caller should first allow the time for those steps.
+	CompilesInBackground bool
 }
 
 // Status says how a call ended.
@@ -61,7 +61,8 @@ const (
 	StatusReturned Status = iota
 	StatusRejected
 	StatusFailed
-	// StatusInterrupted means that the call needs more than its StepLimit, which was below MaxSteps.
+	// StatusInterrupted means that the call needs more than its StepLimit, which was below MaxSteps, or that it has
+	// started a compilation in the background.
 	StatusInterrupted
 )
 
@@ -76,12 +77,6 @@ type Result struct {
 	StepCount int
 }
 
-// program is a compiled source, or the reason why it has none.
-type program struct {
-	function *lua.LFunction
-	err      error
-}
-
 // Runtime runs one script at a time. The zero Runtime is ready to use. It is not safe for concurrent use.
 type Runtime struct {
 	state   *lua.LState
@@ -93,8 +88,7 @@ type Runtime struct {
 	// keysTable and argumentsTable are KEYS and ARGV.
 	keysTable, argumentsTable *lua.LTable
 
-	programs          map[string]program
-	cachedSourceBytes int
+	programs programCache
 
 	call   Call
 	result Result
@@ -116,20 +110,17 @@ func (r *Runtime) Run(call Call) *Result {
 	if r.state == nil {
 		r.openState()
 	}
-	compiled, isCached := r.programs[call.Script.Source]
-	if !isCached {
-		steps := getCompileSteps(call.Script.Source)
-		if call.StepLimit < MaxSteps && steps > call.StepLimit {
-			r.result.Status = StatusInterrupted
-			return &r.result
-		}
-		compiled, r.result.StepCount = r.addProgram(strings.Clone(call.Script.Source)), steps
+	compiled := r.loadProgram()
+	if compiled == nil {
+		r.result.Status = StatusInterrupted
+		return &r.result
 	}
 	if compiled.err != nil {
 		r.setFailure(compiled.err.Error())
 		return &r.result
 	}
-	r.execute(compiled.function)
+	compiled.function.Env = r.globals
+	r.execute(&compiled.function)
 	return &r.result
 }
 
@@ -240,20 +231,4 @@ func (r *Runtime) fail(format string, arguments ...any) {
 	}
 	r.setFailure(message)
 	r.halt(StatusFailed)
-}
-
-// addProgram compiles and caches source. It evicts all other programs if the cache is full.
-func (r *Runtime) addProgram(source string) program {
-	size := max(len(source), minCachedSourceBytes)
-	if r.cachedSourceBytes += size; r.cachedSourceBytes > maxCachedSourceBytes {
-		clear(r.programs)
-		r.cachedSourceBytes = size
-	}
-	prototype, err := compile(source)
-	compiled := program{err: err}
-	if err == nil {
-		compiled.function = &lua.LFunction{Env: r.globals, Proto: prototype}
-	}
-	r.programs[source] = compiled
-	return compiled
 }

@@ -77,6 +77,9 @@ func TestFailuresNameTheCause(t *testing.T) {
 	for source, expected := range map[string]string{
 		"\nerror('no gold')":                "script:2: no gold",
 		"return 1 +":                        "syntax error",
+		"return 1e":                         "malformed number",
+		"return ('%s'):format()":            "no argument for the directive",
+		"for _ = 1, 'x' do end":             "limit must be a number",
 		"break":                             "no loop to break",
 		"return nil + 1":                    "script:1: cannot perform add",
 		"seqkv.get('other')":                `key "other" is not one of the declared keys`,
@@ -195,6 +198,19 @@ var unboundedScripts = map[string]string{
 	"conversion":    `while true do local _ = "2.2250738585072011e-308" + "1.5" end`,
 	"encode":        `local t = {1} for i = 1, 60 do t = {t, t} end return t`,
 	"decode":        `local s = "[" .. ('{"a":[1]},'):rep(99) .. "1]" while true do cjson.decode(s) end`,
+	"fractions":     `while true do local _ = 5e-324 .. 1e308 .. tostring(0.1) end`,
+	"padding":       `while true do string.format("%99s%99c%+x", "a", 1, 1) end`,
+	"hexadecimal":   `local s = "0x" .. ("f"):rep(62) while true do for _ = s, 1 do end end`,
+	"percent signs": `local s = ("%"):rep(9998) while true do s:format() end`,
+	"empty strings": `while true do local _ = (""):rep(2^31) end`,
+	"powers":        `local x = 1.0000001 while true do local _ = x ^ 9e15, math.sin(1e308), math.log10(x) end`,
+	"gmatch":        `local s = ("a"):rep(9999) while true do for _ in s:gmatch("") do end end`,
+	"balance":       `return ("("):rep(99999):find("%b()")`,
+	"set":           `return ("a"):rep(9999):find("[" .. ("b"):rep(9999) .. "]")`,
+	"escapes":       `local s = ("\1"):rep(9999) while true do cjson.encode(s) end`,
+	"JSON numbers":  `while true do cjson.decode("[1.5,2.25,1234567.1234567]") end`,
+	"sort strings":  `local s, t = ("x"):rep(999), {} for i = 1, 99 do t[i] = s .. -i end while true do table.sort(t) end`,
+	"redis.call":    `while true do redis.pcall("nothing") redis.call("mget", unpack(KEYS)) end`,
 	"keys":          `while true do seqkv.add("new", 1) end`,
 }
 
@@ -227,7 +243,12 @@ func TestCompiledScriptsAreCachedWithinALimit(t *testing.T) {
 	for index := range 2 * maxCachedSourceBytes / minCachedSourceBytes {
 		require.Equal(t, fmt.Sprint(index), string(r.Run(newCall(fmt.Sprint("return ", index))).Output))
 	}
-	require.LessOrEqual(t, len(r.programs), maxCachedSourceBytes/minCachedSourceBytes)
+	require.LessOrEqual(t, len(r.programs.bySource), maxCachedSourceBytes/minCachedSourceBytes)
+	require.Equal(t, StatusReturned, r.Run(call).Status, "sources with one call must not evict one with several")
+	for index := range 4 * maxCachedSourceBytes / minCachedSourceBytes {
+		require.Equal(t, fmt.Sprint(index/2), string(r.Run(newCall(fmt.Sprint("return ", index/2))).Output))
+		require.LessOrEqual(t, len(r.programs.bySource), maxCachedSourceBytes/minCachedSourceBytes)
+	}
 }
 
 func FuzzScriptsEndAndLeaveTheRuntimeUsable(f *testing.F) {
@@ -290,7 +311,8 @@ func BenchmarkCompile(b *testing.B) {
 		"conjunction": fill("local a return ", "a or ", "a"), "branches": fill("local a if a then ", "elseif a then ", "end"),
 		"concatenation": fill("local a return ", "a..", "a"), "functions": fill("local a ", "a=function()end ", ""),
 		"blocks": strings.Repeat("do ", 2000) + strings.Repeat("end ", 2000), "calls": fill("local a a", "()", ""),
-		"labels": fill("", "goto a ", "::a::"),
+		"labels":     fill("", "goto a ", "::a::"),
+		"remainders": fill("local a ", "a="+strings.Repeat("1e308%3e-300+", 60)+strings.Repeat("a+", 100)+"a ", ""),
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

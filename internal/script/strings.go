@@ -3,6 +3,7 @@ package script
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
@@ -132,7 +133,9 @@ func (r *Runtime) formatString(*lua.LState) int {
 		if directive == "" {
 			r.fail("string.format has an invalid directive at %.12q", format)
 		}
-		argumentIndex++
+		if argumentIndex++; argumentIndex > r.state.GetTop() {
+			r.fail("string.format has no argument for the directive %q", directive)
+		}
 		r.appendDirective(directive, argumentIndex)
 		format = format[len(directive):]
 	}
@@ -145,23 +148,52 @@ func (r *Runtime) appendDirective(directive string, argumentIndex int) {
 	case 's':
 		text := r.formatValue(r.state.Get(argumentIndex))
 		r.charge(len(text) / scannedBytesPerStep)
-		argument = text
+		r.appendPadded(options, text)
+		return
 	case 'c':
-		argument, verb = []byte{byte(r.checkInteger(argumentIndex))}, 's'
+		options, _, _ = strings.Cut(options, ".")
+		r.appendPadded(options, string([]byte{byte(r.checkInteger(argumentIndex))}))
+		return
 	case 'd', 'i', 'u', 'o', 'x', 'X':
 		number := r.checkNumber(argumentIndex)
 		r.checkExact(lua.LNumber(number))
 		if argument = uint64(int64(number)); verb == 'd' || verb == 'i' {
 			argument = int64(number)
+		} else {
+			options = signRemover.Replace(options)
 		}
 		if verb == 'i' || verb == 'u' {
 			verb = 'd'
 		}
 	default:
 		r.charge(floatDirectiveSteps)
-		if argument = r.checkNumber(argumentIndex); !strings.Contains(options, ".") {
+		number := r.checkNumber(argumentIndex)
+		if text, ok := formatNonFinite(number); ok {
+			options, _, _ = strings.Cut(options, ".")
+			r.appendPadded(options, text)
+			return
+		}
+		if argument = number; !strings.Contains(options, ".") {
 			options += ".6"
 		}
 	}
 	r.buffer = fmt.Appendf(r.buffer, options+string(rune(verb)), argument)
+}
+
+// signRemover deletes the flags that have no effect on an unsigned directive.
+var signRemover = strings.NewReplacer("+", "", " ", "")
+
+// appendPadded appends text with the width and the precision in options. These count bytes, while fmt counts runes.
+func (r *Runtime) appendPadded(options, text string) {
+	widthText, precisionText, hasPrecision := strings.Cut(strings.TrimLeft(options, "%-+ #0"), ".")
+	if hasPrecision {
+		precision, _ := strconv.Atoi("0" + precisionText)
+		text = text[:min(len(text), precision)]
+	}
+	width, _ := strconv.Atoi("0" + widthText)
+	padding := strings.Repeat(" ", max(width-len(text), 0))
+	if strings.Contains(options, "-") {
+		text, padding = padding, text
+	}
+	r.buffer = append(append(r.buffer, padding...), text...)
 }

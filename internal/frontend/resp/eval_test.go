@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os/exec"
+	"os"
 	"strings"
 	"testing"
 
@@ -69,7 +69,8 @@ func (g programGenerator) expand(template string, depth int) string {
 			text.WriteString(g.expand(g.pick("(E and E)", "(E or E)", "E and E", "E or E", "not (E)", "((E) == (E))",
 				"((E) ~= (E))", "(n(E) < n(E))", "(n(E) >= n(E))", "(n(E) + n(E))", "f(L)", "f()", "(s(E) .. s(E) .. 1)",
 				"({L})[2]", "({x = E, y = E}).x", "...", "(...)", "o:m(E)", "(function(...) return L end)(L)",
-				"k + ((E) and 1 or k)", `t[(E) and 1 or "x"]`, "((E) and t or o).x"), depth-1))
+				"k + ((E) and 1 or k)", `t[(E) and 1 or "x"]`, "((E) and t or o).x",
+				"({E, E, x = E})[3]", "({x = E, L})[2]", `select("#", L)`, "(n(E) + 7) % 4", "(1 - n(E)) / 7", "#s(E)"), depth-1))
 		case symbol == 'L':
 			text.WriteString(g.expand(g.pick("E", "E, E", "E, E, E"), depth))
 		case symbol == 'V':
@@ -83,7 +84,10 @@ func (g programGenerator) expand(template string, depth int) string {
 					"for i = 1, 2 do B if E then break end B end", "for _, V in ipairs({1, 2}) do B end",
 					"do local i = 0 while E do B i = i + 1 if i > 1 then break end end end",
 					"do local i = 0 repeat B i = i + 1 until (E) or i > 1 end", "do local function g(...) B end g(L) end",
-					"fs[#fs + 1] = function(...) V = E return E end")+"; ", depth-1))
+					"fs[#fs + 1] = function(...) V = E return E end", "for V in next, {1, 2} do B end",
+					"for i = 1, 2 do do local V = E; fs[#fs + 1] = function(...) return V end B break end end",
+					"repeat local V = E; B if E then local V = E; B break end until true", "if E then return L end",
+					"do local a = function(...) return type(a), E end log(a(L)) end")+"; ", depth-1))
 			}
 		case symbol != 'B':
 			text.WriteRune(symbol)
@@ -97,7 +101,8 @@ func TestProgramsEqualValkey(t *testing.T) {
 	pair := clientPair{startValkey(t)(t), connect(t, seqkvtest.StartCluster(t).RESPEndpoint)}
 	g := programGenerator{commandGenerator{Rand: rand.New(rand.NewPCG(1, 0))}}
 	const template = `local out, fs, t, k, u = {}, {}, {}, 3, 9
-		local function s(x) return tostring(x) end local function f(...) return ... end
+		local function s(x) return type(x) == "function" and "function" or tostring(x) end
+		local function f(...) return ... end
 		local function n(x) return type(x) == "number" and x or 5 end local o = {m = function(self, x) return x, 4 end}
 		local function log(...) for i = 1, select("#", ...) do out[#out + 1] = s((select(i, ...))) end end
 		local function main(...) local a, b, c = 7, nil, false; B B log(a, b, c, u, k, t.x, t[1]) end
@@ -154,11 +159,10 @@ func TestKeyScopeAppliesToScriptsAndTheirResults(t *testing.T) {
 	}
 }
 
-// NODE_PATH must name a directory with the packages that testdata/npm_packages.js requires.
+// Run "npm ci" in testdata/npm first.
 func TestNPMPackages(t *testing.T) {
-	if err := exec.Command("node", "-e", `require("redlock"), require("rate-limiter-flexible")`).Run(); err != nil {
-		t.Skip(err)
-	}
+	_, err := os.Stat("testdata/npm/node_modules")
+	skipUnlessRequired(t, err)
 	_, port, _ := net.SplitHostPort(seqkvtest.StartCluster(t).RESPEndpoint)
-	require.Equal(t, "ok\n", runProgram(t, "", "node", "testdata/npm_packages.js", port))
+	require.Equal(t, "ok\n", runProgram(t, "", "node", "testdata/npm/packages.js", port))
 }

@@ -84,12 +84,15 @@ func (r *Resolver) runScript(b *Batch, it *item) (writes []txn.Mutation, canComm
 	r.releaseAwaitedKeys(b, it)
 	result := r.runtime.Run(script.Call{
 		Script: s, Values: r.scriptValues, Version: r.window.version + 1, CommitTime: store.GetCommitTime(r.write),
-		ExpiryClock: r.write.Time, StepLimit: r.share.getStepLimit(r.now, !it.isNew),
+		ExpiryClock: r.write.Time, StepLimit: r.share.getStepLimit(r.now, !it.isNew), CompilesInBackground: true,
 	})
 	r.share.charge(r.now, result.StepCount)
 	b.ScriptCounts.ByStatus[result.Status]++
 	b.ScriptCounts.StepCount += result.StepCount
 	if result.Status == script.StatusInterrupted {
+		if result.StepCount > script.MaxSteps {
+			r.share.compilingID = it.transaction.ID
+		}
 		r.deferScript(b, it, true)
 		return nil, false
 	}

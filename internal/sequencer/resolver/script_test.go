@@ -227,6 +227,55 @@ func TestCostlyScriptsWithinTheShareAllCommit(t *testing.T) {
 	}
 }
 
+// Each millisecond has a source that no other call has, as from a client that formats its arguments into the text.
+func TestNewSourcesDelayNoOtherScripts(t *testing.T) {
+	const frequentSource = `return seqkv.get_version(KEYS[1])`
+	for _, size := range []int{100, 4000} {
+		d := newScriptDriver(t)
+		d.runBatch(d.encodeScript(frequentSource, "key"), d.encodeScript(frequentSource, "key"))
+		var entries []txn.Entry
+		for index := range 6000 {
+			frequent := d.encodeScript(frequentSource, "key")
+			entries = append(entries, d.encodeScript(fmt.Sprintf("return %*d", size, index)))
+			d.runBatch(entries[index], frequent)
+			d.requireResult(frequent, "0")
+		}
+		for range 2000 {
+			d.runBatch()
+		}
+		commitCount := 0
+		for index, entry := range entries {
+			require.NotNil(t, d.outcomes[entry.ID()], "entry %d with %d bytes has no outcome", index, size)
+			if outcome := d.outcomes[entry.ID()]; outcome.Status != txn.StatusAborted {
+				d.requireResult(entry, fmt.Sprint(index))
+				commitCount++
+			}
+		}
+		require.Greater(t, commitCount*max(size, 256), 512<<10, "the sources must overflow the cache")
+	}
+}
+
+func TestLongSourceIsCompiledOutsideTheSerialStage(t *testing.T) {
+	d := newScriptDriver(t)
+	source := "local a = 0 " + strings.Repeat("a=a+1 ", 2700) + "return a"
+	first, second := d.encodeScript(source), d.encodeScript(source)
+	d.runBatch(first, second)
+	// The bucket must regain the cost of the compilation before the serial stage takes its result.
+	for range 300 {
+		put := d.encodePut("key", "value")
+		d.runBatch(put)
+		require.Equal(t, txn.StatusCommitted, d.outcomes[put.ID()].Status)
+	}
+	require.Nil(t, d.outcomes[first.ID()])
+	stepCount := d.stepCount
+	for range 200 {
+		d.runBatch()
+	}
+	d.requireResult(first, "2700")
+	d.requireResult(second, "2700")
+	require.Less(t, d.stepCount-stepCount, script.MaxSteps, "the source must be compiled once")
+}
+
 // BenchmarkScripts measures the serial stage per script on one key.
 func BenchmarkScripts(b *testing.B) {
 	const batchEntries = 200

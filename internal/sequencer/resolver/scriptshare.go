@@ -40,6 +40,8 @@ type scriptShare struct {
 	releaseTime time.Duration
 	// meanSteps is a moving average of the steps that a script takes from the bucket.
 	meanSteps int
+	// compilingID is the last script that has paid for a compilation in the background. Its release is not paced.
+	compilingID txn.ID
 }
 
 // getStepLimit returns the limit of the next script. While scripts wait, only a resend may use the bucket.
@@ -85,8 +87,12 @@ func (s *scriptShare) getDeadline() time.Duration {
 // appendResendRequests releases the scripts that are due at now.
 func (s *scriptShare) appendResendRequests(verdicts []store.Verdict, now time.Duration) []store.Verdict {
 	for len(s.waiting) > 0 && s.getDeadline() <= now {
+		if s.waiting[0].id == s.compilingID {
+			s.compilingID = txn.ID{}
+		} else {
+			s.releaseTime = max(s.releaseTime, now-fillDuration) + time.Duration(s.meanSteps)*sharedStepInterval
+		}
 		verdicts = s.releaseFirst(verdicts)
-		s.releaseTime = max(s.releaseTime, now-fillDuration) + time.Duration(s.meanSteps)*sharedStepInterval
 	}
 	return verdicts
 }
