@@ -42,7 +42,40 @@ One quiet machine of 32 vCPUs, three alternated runs of 5 or 6 s, with [entries 
 | | CPU µs per transaction in the stores | 192, 190, 183 | 192, 194, 172 |
 
 The host withheld CPU during the last run of Three. **The gain costs packets:** 42% more on the leader in Busy, where they cause no
-queue. Whether the interval settles well on a network that does queue them has not been run.
+queue. In one run on separate machines, with 18 relays at 60,000 tx/s, the interval settled at 3.9 ms. An enqueue took 24 ms there, of
+which a batch's commit was 11.8; `97845f1` had 40 on other machines.
+
+Those runs precede the burst: a sender that has left intervals unused may now send four blocks without a wait. In Long that raised
+the blocks from 1,700 to 2,800 per second, and the mean commit went from 17.2 to 17.0 ms, on different commits.
+
+## Batches
+
+Behind two batches in flight, and always on a sharded layout, the sequencer cut a batch every 2 ms. It now has a pacer too, within 1 to 2 ms.
+Of three alternated runs, the host withheld so much CPU in two that their p50 was several times that of the third, or the load was refused.
+The table has the third. The wait of a batch's oldest entry fell by 0.7 to 1.1 ms in each of the six pairs of Long and Sharded.
+
+| Case | Figure | 2 ms | Pacer |
+|---|---|---|---|
+| Long | Mean commit; p50; p99 ms | 17.0; 24.8; 35 | 16.0; 23.7; 29 |
+| | Batches per second; CPU µs per transaction in the stores | 448; 958 | 784; 1,052 |
+| Sharded: `--stores 12 --nodes 48 --relays 4 --rate 5000 --players 200000` | Mean commit; p50; p99 ms | 3.3; 4.1; 9 | 2.8; 3.6; 10 |
+| | Batches per second; CPU µs per transaction in the stores | 472; 932 | 922; 1,142 |
+| Three | Mean commit; p50; p99 ms | 8.0; 11.9; 56 | 9.1; 13.7; 51 |
+| | CPU µs per transaction in the stores | 166 | 162 |
+
+So it buys up to 1 ms with 10 to 22% of the CPU of lightly loaded stores, and returns to 2 ms when the log has a queue. Three shows no gain.
+Long now spends 16.0 ms on four hops of about 3.4 ms and a sync of 0.8, which leaves 1.6 ms for both waits.
+
+## A slow follower
+
+`--event delay-store-follower` delays each packet of one follower by 50 ms. These are the p99 of whole transactions, in ms, from the same quiet run.
+
+| Case | Each second before | First 5 s | Next 2 s |
+|---|---|---|---|
+| Long | 28, 28, 31 | 33.1 | 27.6 |
+| Busy | 34, 39, 36 | 49.0 | 40.9 |
+
+The aim is 1.25 times. Busy misses it in the first seconds, for a reason that was not isolated. In a noisy run, neither exceeded the worst second before the delay.
 
 ## Not built
 

@@ -17,7 +17,8 @@ import (
 const (
 	// maxDepth bounds the batches between cut and acknowledgement.
 	maxDepth = 8
-	// maxCutInterval bounds the wait of an entry behind Config.Depth batches that commit slowly.
+	// An entry behind Config.Depth batches waits for an interval between these, which follows the log's queueing delay.
+	minCutInterval = time.Millisecond
 	maxCutInterval = 2 * time.Millisecond
 )
 
@@ -49,6 +50,7 @@ type pipeline struct {
 	// lastProgress is the time of the last acknowledgement or of the last cut into an empty pipeline.
 	lastProgress time.Duration
 	lastCut      time.Duration
+	pacer        flow.Pacer
 	// isBacklogged says that the last cut left entries in the queue.
 	isBacklogged bool
 	queueMeter   flow.QueueMeter
@@ -61,6 +63,7 @@ func (m *Machine) startPipeline(cause error) {
 	m.horizon.continueFrom(m.acquiredState.Horizon, m.now)
 	m.expiryClock.continueFromState(m.acquiredState, m.acquiredState.Epoch-1, m.now)
 	m.lastCut = m.now.Monotonic
+	m.pacer = flow.Pacer{MinInterval: minCutInterval, MaxInterval: maxCutInterval, InFlightCount: maxDepth - 1}
 	m.queue.drainEarly(m.environment)
 	m.setPhase(PhaseHolding, cause)
 	m.resolver.SetClusterVersion(m.state.GetClusterVersion())
@@ -114,9 +117,8 @@ func (m *Machine) advancePipeline() {
 }
 
 // shouldCut never waits for a batch to fill. Entries accumulate only while Config.Depth batches are
-// in flight, and then for at most maxCutInterval, so the batch size follows the load. A batch of a sharded layout
-// costs every store some work, so there they accumulate for maxCutInterval after each cut. See
-// journal/message-count.md.
+// in flight, and then until m.pacer allows a cut, so the batch size follows the load. A batch of a sharded layout
+// costs every store some work, so there the pacer always applies. See journal/commit-pacing.md.
 func (m *Machine) shouldCut() bool {
 	switch {
 	case m.queue.entryCount == 0:
@@ -129,7 +131,7 @@ func (m *Machine) shouldCut() bool {
 	if !m.isSharded && m.resolvedCount < m.config.Depth && len(m.batches)-m.resolvedCount < m.config.Depth {
 		return true
 	}
-	return len(m.batches) < maxDepth && m.hasReached(m.lastCut+maxCutInterval)
+	return len(m.batches) < maxDepth && m.hasReached(m.now.Monotonic+m.pacer.RequestSend(time.Time{}.Add(m.now.Monotonic)))
 }
 
 func (m *Machine) cutBatch() {
@@ -137,6 +139,7 @@ func (m *Machine) cutBatch() {
 		m.lastProgress = m.now.Monotonic
 	}
 	m.lastCut = m.now.Monotonic
+	m.pacer.ObserveSend(time.Time{}.Add(m.now.Monotonic))
 	b := m.resolver.NewBatch()
 	spans, oldestTime := m.queue.fill(b, m.config.Limits.BatchEntries, m.now.Cluster)
 	m.isBacklogged = m.queue.entryCount > 0
@@ -188,6 +191,7 @@ func (e CommitEvent) applyTo(m *Machine) {
 		m.publish(b.Verdicts)
 		countEntries(b.Batch)
 		if b.Len() > 0 {
+			m.pacer.ObserveRoundTrip(m.now.Monotonic - b.stageStart)
 			commitSeconds.Observe((m.now.Monotonic - b.stageStart).Seconds())
 		}
 		if m.queue.guard == b.guard {
