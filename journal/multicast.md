@@ -57,4 +57,10 @@ Three stores, `--nodes 400 --rate 60000 --players 600000`, where the leader's ow
 | p50; p99 ms | 7.4, 6.0, 6.8; 78, 17, 18 | 9.0, 6.1, 7.9; 29, 16, 24 |
 
 So it removes 62% of the leader's traffic, and gains neither CPU nor latency on one machine, where bytes are nearly free. The p50 of three stores was
-higher in each pair, by less than the spread of the runs. The gain on a network that limits the leader is not measured here.
+higher in each pair, by less than the spread of the runs.
+
+## On separate machines
+
+One run at 60,000 tx/s with 18 relays, together with other changes. The leader sent 65 MB/s, streams to storage included, where `97845f1` had
+110 on other machines. References replaced 83% of the bytes of entries, and the followers fetched 0.3 and 0.6% of the blocks. What it gains in
+latency there was not measured alone.
