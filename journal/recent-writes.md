@@ -106,6 +106,9 @@ What stands in the way is that every read waits for that one machine.
   ahead is read again, unless all parts of the read agree on its batch.
 - **A cluster without shards needs no index.** Beside a dedicated log, a store has every shard but gets a batch one hop
   after the answer to its barrier. The rule is now whether the store has a replica of the log.
+- **Unpaced storage would help second reads in a store with every shard.** For `market` beside a dedicated log and
+  without relays it had a p50 of 64, 71 and 59 ms, against 63, 62 and 59 with pacing. With one relay they had 45, 43 and
+  43 against 45, 52 and 41. Storage stays paced there.
 - **A planted read at an uncommitted version would be found as a wrong row.** Raising every head's version produced no
   such failure in 120 seeds. Raising one in 16, beside an uncommitted record, is found by the second seed.
 
