@@ -47,6 +47,7 @@ A store writes 0.54 bytes per byte of rows, which is its tables once. At that ra
 - After an activation, the next batch read its operands at the last acknowledged batch, found them below the window, and read them again at once. The simulation reported a livelock, because local reads take no time there. Reads now wait for the activation.
 - Restoring the leaving copies of a shard did not restore their store, which the same pass had removed from the topology. `cluster replace` during a load then never ended.
 - Placing each shard on three consecutive stores is even, but with 14 stores the last and the first share a read group. After a load of 1.2 GB from three processes, the planner changed the topology five times in 45 s to restore the groups. Where the groups differ by at most 7.5%, each now gets one copy of everything. Smaller clusters keep those moves, because their smallest group would be too full.
+- A store that lost power during a run delayed the load, and with it `cluster replace`, by the 30 s that a store may need for its disk. Two of 48 simulated seeds failed so. Stores now send keepalives meanwhile, and 5 s of silence end the wait.
 - An error without a code counts as `UNAVAILABLE`, so the loader repeated an invalid line for three minutes.
 
 ## Left out

@@ -40,8 +40,8 @@ const (
 	// minorityTimeout is the time without progress after which a load leaves the last copies to their repair. A copy is
 	// ready txn.SnapshotAge after its checkpoint.
 	minorityTimeout = 3 * txn.SnapshotAge
-	// chunkTimeout is how long a copy may delay the others by not reading.
-	chunkTimeout = 10 * time.Second
+	// silenceTimeout is how long a copy may delay the others by not reading, or by sending no keepalive.
+	silenceTimeout = 5 * time.Second
 )
 
 // Stager moves the rows of a Source to the copies of shards.
@@ -228,11 +228,15 @@ func (s *Stager) sendRun(ctx context.Context, load *pb.BulkLoad, r *run, builder
 	for _, chunk := range []*clusterpb.RunChunk{chunks[0], chunks[len(chunks)-1]} {
 		chunk.LoadNumber, chunk.Range = load.Number, &clusterpb.KeyRange{Start: r.keyRange.Start, End: r.keyRange.End}
 	}
+	var requests []wire.Message
+	for _, chunk := range chunks {
+		requests = append(requests, chunk)
+	}
 	var isTaken atomic.Bool
 	var sends sync.WaitGroup
 	for _, h := range targets {
 		sends.Go(func() {
-			if err := s.sendChunks(ctx, h.address, chunks); err != nil {
+			if err := s.callStore(ctx, h.address, transport.TypeRun, requests, nil); err != nil {
 				h.recordError(err)
 			} else {
 				isTaken.Store(true)
@@ -243,26 +247,35 @@ func (s *Stager) sendRun(ctx context.Context, load *pb.BulkLoad, r *run, builder
 	return isTaken.Load(), nil
 }
 
-func (s *Stager) sendChunks(ctx context.Context, address string, chunks []*clusterpb.RunChunk) error {
+// callStore sends requests to the store at address, and parses its one reply into response, unless that is nil.
+func (s *Stager) callStore(
+	ctx context.Context, address string, frameType wire.Type, requests []wire.Message, response wire.Unmarshaler,
+) error {
 	conn, err := transport.Dial(ctx, s.endpoint, address, timing.LinkTimeout)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
-	watchdog := time.AfterFunc(chunkTimeout, conn.Close)
+	watchdog := time.AfterFunc(silenceTimeout, conn.Close)
 	defer watchdog.Stop()
-	for _, chunk := range chunks {
-		conn.Send(wire.Frame{Type: transport.TypeRun}, chunk)
+	for _, request := range requests {
+		conn.Send(wire.Frame{Type: frameType}, request)
 		if err := conn.WaitWritable(ctx); err != nil {
 			return err
 		}
-		watchdog.Reset(chunkTimeout)
+		watchdog.Reset(silenceTimeout)
 	}
-	watchdog.Stop()
-	reply, err := conn.ReceiveWithin(timing.TransferTimeout)
-	if err != nil {
-		return err
+	// A store whose disk hangs keeps sending keepalives.
+	watchdog.Reset(timing.TransferTimeout)
+	for {
+		reply, err := conn.ReceiveWithin(silenceTimeout)
+		if err = cmp.Or(err, reply.GetError()); err != nil {
+			return err
+		} else if reply.Type == wire.TypeReply && response != nil {
+			return conn.Parse(reply, response)
+		} else if reply.Type == wire.TypeReply {
+			return nil
+		}
 	}
-	return reply.GetError()
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
-	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -101,25 +100,12 @@ func (s *Stager) takeSurvey(ctx context.Context, loadNumber uint64, ranges txn.R
 func (s *Stager) queryHolder(ctx context.Context, loadNumber uint64, h *holder) {
 	var report clusterpb.StagingReport
 	request := &clusterpb.StagingRequest{LoadNumber: loadNumber, NeedsCheckpoint: true}
-	if err := s.call(ctx, h.address, transport.TypeStaging, request, &report); err != nil {
+	if err := s.callStore(ctx, h.address, transport.TypeStaging, []wire.Message{request}, &report); err != nil {
 		h.recordError(err)
 		return
 	}
 	h.served, h.staged = topology.DecodeRanges(report.Served), topology.DecodeRanges(report.Staged)
 	h.ready = topology.DecodeRanges(report.Ready)
-}
-
-func (s *Stager) call(
-	ctx context.Context, address string, frameType wire.Type, request wire.Message, response wire.Unmarshaler,
-) error {
-	conn, err := transport.Dial(ctx, s.endpoint, address, timing.LinkTimeout)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	ctx, cancel := context.WithTimeout(ctx, timing.TransferTimeout)
-	defer cancel()
-	return wire.NewCaller(conn, nil).Call(ctx, frameType, request, response)
 }
 
 // listTargets returns the copies of shard that should get its runs. Those that are leaving do so only if the members are

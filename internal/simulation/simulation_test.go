@@ -182,6 +182,8 @@ var failedRuns = []run{
 	{seed: 12, layout: "upgraded", faults: "finalize-upgrade"},
 	// A corrupt engine repeated a compaction without delay, so simulated time stopped.
 	{seed: 114, layout: "large-sharded", faults: "file-damage,partition-from-stores"},
+	// A bulk load waited 30 s for a store that had lost power, and 'cluster replace' waited for the load.
+	{seed: 11, layout: "bulk-sharded", faults: "replace-lost-store"},
 }
 
 func TestSeedsThatHaveFailed(t *testing.T) {

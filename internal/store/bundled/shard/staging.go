@@ -22,6 +22,7 @@ func (m *Manager) ServeRun(conn *wire.Conn, frame wire.Frame) error {
 	if err := conn.Parse(frame, chunk); err != nil {
 		return err
 	}
+	defer sendKeepalives(conn, frame.Type)()
 	data, err := m.awaitStaging(chunk.LoadNumber)
 	var receiver *engine.RunReceiver
 	if err == nil {
@@ -49,6 +50,18 @@ func (m *Manager) ServeRun(conn *wire.Conn, frame wire.Frame) error {
 			return err
 		}
 	}
+}
+
+// sendKeepalives sends empty frames of frameType until stop is called. They let a loader tell a store that waits for its
+// disk from one that has failed.
+func sendKeepalives(conn *wire.Conn, frameType wire.Type) (stop func()) {
+	ctx, stop := context.WithCancel(conn.Context())
+	go func() {
+		for wakeup.Sleep(ctx, timing.StallTimeout) {
+			conn.Send(wire.Frame{Type: frameType}, nil)
+		}
+	}()
+	return stop
 }
 
 // awaitStaging returns the Store once that takes runs of the load with number.
@@ -83,6 +96,7 @@ func (m *Manager) ServeStaging(conn *wire.Conn, frame wire.Frame) error {
 	if err := conn.Parse(frame, &request); err != nil {
 		return err
 	}
+	defer sendKeepalives(conn, frame.Type)()
 	data, err := m.awaitStaging(request.LoadNumber)
 	if err != nil {
 		return err
