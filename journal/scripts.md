@@ -44,7 +44,23 @@ I expected a widely used library to be correct. The first test of `a, b = b, a` 
 | So do all assignments to variables | 23 | A backward jump to another jump gets a wrong target: endless loops, skipped iterations, panics |
 | Each loop starts with a plain instruction; no `goto` | 0, and 0 for a second seed | |
 
-The library also reads `"010" + 1` as 9, which would misread zero-padded numbers, so strings have our arithmetic. `TestProgramsEqualValkey` keeps the comparison. Other faults may remain in constructs that its generator lacks.
+The library also reads `"010" + 1` as 9, which would misread zero-padded numbers, so strings have our arithmetic. `TestProgramsEqualValkey` keeps the comparison.
+
+That generator lacked whole constructs. Reading the library's compiler found more, which `TestConstructsEqualValkey` now compares:
+
+| Construct | Wrong answer | Now |
+|---|---|---|
+| `break` out of a nested block whose variable a closure has captured | The closure reads and writes the next variable in that register | An unreachable closure makes the loop close its upvalues |
+| `for k, v in next, t` | The control variable is a stale register, so elements are skipped | The three values go through temporaries |
+| `{"sword", "shield", owner = f()}` | The owner is also element 3 | The call is adjusted to one value |
+| A key or a final call after 50 elements | Earlier elements are overwritten | Refused; moving the field would change the order of evaluation |
+| `local f = function() return f() end` | The inner `f` is the new variable | A second expression follows |
+| `0010`, `1e999` | 8, NaN | The literal is rewritten |
+| `for i = 1, ARGV[1]` | An error | The hook converts the strings |
+| `1234567.5`, `0.1 + 0.2` as text | `1.2345675e+06`, also in stored values; `0.30000000000000004` | As in Lua; stored values keep all digits |
+| `%5s` and `%.2s`, `tonumber("-0x10")`, `math.log10(1e15)` | Runes instead of bytes, `nil`, not 15 | As in Lua |
+
+With these constructs in the generator, 15,000 programs had no difference, nor had 500 random patterns. Two differences stay: Go's `math.Pow` is not correctly rounded, and negative zero prints as `0`. Each method found faults that the other had missed, so more may remain.
 
 ## The batch has the writes
 
@@ -77,6 +93,29 @@ Two things failed:
 - Each waiting script first had its own release time. Resends that lost again all got the same one, and came back together: twice the intended work. The queue is now paced when it releases.
 - A full queue first gave `STATUS_ABORTED`, which libraries retry at once. 600 endless scripts per second made up to 112 attempts each, and the p99 of trades on four cores rose from 8 to 81 ms. The abort is now stored with a marker, and a commit reports it as `OVERLOADED`: 19 ms. A refusal without an outcome would be wrong here, because another copy of the entry could commit.
 
+## Compilation
+
+The bucket bounded the mean cost of compilation, but one source of 16 KiB still held the serial stage for up to 66 ms.
+
+| Option | Result |
+|---|---|
+| A lower limit for sources | Not tried. It would have to be about 2 KiB. |
+| Compile where entries are decoded | Not tried. The entries of that stream would wait behind it. |
+| **Compile in a goroutine while the script waits for the bucket** | Chosen for a compilation above the 100,000 steps of a call. It is charged first. The serial stage takes the result only when the bucket has regained those steps, about six times the duration of the slowest source, so it needs no new event and decides the same in each simulated run. If the goroutine is late, the stage waits for the remainder. |
+
+The price is that the first call waits for those steps: 330 ms for 16 KiB. Pacing its resend like that of any other script charged it twice, and the queue then took more than 2 s to drain.
+
+Two clients sent `EVAL` with a new source of 16 KB in each call to `seqkv dev`, on four cores of a busy machine. A third sent 200 `INCR` per second through the same node, which also compiles each source to check its syntax. Old and new were alternated; the values are the p99 of `INCR` in ms.
+
+| | In the serial stage | In a goroutine |
+|---|---|---|
+| No scripts | 5.4, 2.2, 5.1 | 4.1, 2.3, 13.0 |
+| New sources of 16 KB | 63.8, 57.5, 51.8 | 11.7, 13.3, 13.3 |
+| The same with `GOMAXPROCS=4` | 86.0, 86.9, 61.2 | 32.9, 8.1, 6.6 |
+| New sources of 200 bytes, `GOMAXPROCS=4` | 5.6, 12.8, 3.2 | 5.6, 12.4, 14.1 |
+
+The cause of the remaining delay was not found. A full cache also used to drop all programs, so that a frequent script had to queue behind such a client for its own compilation. Programs with one call now go first.
+
 ## Figures
 
 One VM with 32 cores, three stores, 8 s per run, `seqkv bench --players 100000`. The two settings of the bucket were alternated. Values are p99 in ms; the first run of the first column was disturbed.
@@ -102,7 +141,7 @@ On four cores of a busy machine:
 
 ## What remains
 
-- A source is compiled in the serial stage. The bucket pays for it, but a first call of a 16 KiB script stalls all commits for its compilation. Compiling beside the stage needs entries that wait by themselves.
+- A client with a new source in each call can use up the bucket. The first call of any other script then waits or is refused, like a costly one.
 - The free steps are bounded only per entry, and by flow control like the work of any transaction.
 - A batch waits for the prefetch of its scripts' keys, as it does for conditions.
 - Pipelined `EVAL` commands of one connection commit one after another.

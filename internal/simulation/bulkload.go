@@ -269,11 +269,14 @@ func (c *Cluster) checkLoadedRows(load *bulkLoad, actual []seqkv.Item, version u
 
 // deleteLoads leaves only the keys that the history explains.
 func (c *Cluster) deleteLoads() {
-	if len(c.bulkLoads) == 0 {
-		return
+	if len(c.bulkLoads) > 0 {
+		c.deletePrefix(bulkPrefix)
 	}
-	keyRange := txn.PrefixRange([]byte(bulkPrefix))
-	c.waitUntil("the loaded rows are deleted", func(ctx context.Context) error {
+}
+
+func (c *Cluster) deletePrefix(prefix string) {
+	keyRange := txn.PrefixRange([]byte(prefix))
+	c.waitUntil("the rows of "+prefix+" are deleted", func(ctx context.Context) error {
 		return pickOne(c.nodes...).execute(func(db *seqkv.DB) error {
 			deletion := seqkv.Mutation{Kind: seqkv.MutationDeleteRange, Key: keyRange.Start, End: keyRange.End}
 			outcome, err := commitMutation(ctx, db, &seqkv.Transaction{}, deletion)

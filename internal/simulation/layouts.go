@@ -33,6 +33,8 @@ type layout struct {
 	hasArchive bool
 	// hasBulkLoads runs a bulk load during each round.
 	hasBulkLoads bool
+	// hasScripts commits scripts beside the workload.
+	hasScripts bool
 	// importsTables makes each import slow, and write tables as a large one does. It then takes over 10 s.
 	importsTables bool
 	// tenantCount, if not zero, adds tenants to the workload, and makes the row caches smaller than their rows.
@@ -157,6 +159,19 @@ var digestLayouts = map[string]layout{
 	},
 }
 
+// scriptLayouts run only if they are named.
+var scriptLayouts = map[string]layout{
+	"scripts": {
+		storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: nodeSequencerFlags, mayPreferNode: true,
+		hasScripts: true, extraFaults: []Fault{deposeWithLateSuccessor, deposeWithLateSuccessor},
+	},
+	"scripts-sharded": {
+		storeCount: 6, replicaCount: 3, partitionCount: 2, storeFlags: shortLogFlags, hasScripts: true,
+		initFlags:   []string{"--split-keys", splitKeys + "," + ledgerKey},
+		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition},
+	},
+}
+
 // knownIssueLayouts run only if they are named, because they are expected to fail.
 var knownIssueLayouts = map[string]layout{
 	"default-rebuild-delay": {
@@ -174,7 +189,7 @@ func (c *Config) selectLayout() (layout, []Fault, error) {
 	names := slices.Sorted(maps.Keys(layouts))
 	name := cmp.Or(c.Layout, names[c.Seed%uint64(len(names))])
 	shape, ok := layouts[name]
-	for _, named := range []map[string]layout{digestLayouts, knownIssueLayouts} {
+	for _, named := range []map[string]layout{digestLayouts, scriptLayouts, knownIssueLayouts} {
 		if !ok {
 			shape, ok = named[name]
 		}

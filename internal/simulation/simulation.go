@@ -110,6 +110,10 @@ func (c *Cluster) runScenario(faults []Fault, seed uint64) {
 	if c.layout.hasArchive {
 		c.startArchivers()
 	}
+	finishScripts := func() {}
+	if c.layout.hasScripts {
+		finishScripts = c.startScripts()
+	}
 	// With a generator of their own, the rounds depend on the seed and the faults, but not on the product's code.
 	random := rand.New(rand.NewPCG(seed, 0))
 	for range roundCount {
@@ -120,6 +124,7 @@ func (c *Cluster) runScenario(faults []Fault, seed uint64) {
 		}
 	}
 	c.deleteLoads()
+	finishScripts()
 	stopWorkload()
 	stopLogins()
 	process.SetPreemption(0, 0)
@@ -153,7 +158,8 @@ func (c *Cluster) checkHistory() {
 		c.trace.Record("call", operation.ID, fmt.Append(nil, operation.Start, operation.End, operation.ErrorText))
 	}
 	report := history.Check(operations, history.Options{
-		MaxCallDuration: maxCallDuration, ClockSteps: c.clockSteps, Pauses: c.pauses, HasOtherWriters: c.layout.hasBulkLoads,
+		MaxCallDuration: maxCallDuration, ClockSteps: c.clockSteps, Pauses: c.pauses,
+		HasOtherWriters: c.layout.hasBulkLoads || c.layout.hasScripts,
 	})
 	c.result.OperationCount, c.result.CommitCount = report.OperationCount, report.StatusCounts[history.Committed]
 	if len(report.Violations) > 0 {

@@ -132,3 +132,60 @@ local v = cjson.decode(' {"a":[1,null,-2.5e1],"b":"\\ud83d\\ude00\\n","1":true} 
 return #v.a, v.a[2] == cjson.null, v.a[3], v.b, v[1], v["1"], type(cjson.null)
 
 return cjson.encode({1, nil, 3}), cjson.encode({}), cjson.encode("a\"\n\1"), cjson.encode({1234567.5, 0.5, 1e-7, -3}), cjson.encode({[0] = 1})
+
+local t = {} for i = 1, 3 do t[i] = function() i = i + 10 return i end end return t[1](), t[1](), t[2](), t[3]()
+
+local x = 1 local function f() local g = function() return x end local x = 2 return function() return g() + x end end return f()()
+
+local function f(a) local g = function() a = a + 1 return a end return g(), a end local function h(a) return (function() return a end)() end
+return h(5), f(1)
+
+local function id(...) return ... end local function f(a) local b = a * 2 return id(function() return a + b end, 7) end
+local g = f(1) f(5) return g()
+
+local function find(t) for _, v in ipairs(t) do local w = v if w > 1 then return function() return w end end end end
+local f = find({1, 2}) find({3}) return f()
+
+local function iterate(t) local i = 0 return function() i = i + 1 return t[i] end end
+local s = "" for v in iterate({"a", "b"}) do for w in iterate({1, 2}) do s = s .. v .. w end end return s
+
+local function iterate(t, k) return next(t, k) end local n = 0 for _, v in iterate, {4, 5} do n = n + v end return n
+
+local function f(...) local n = 0 for i = (...), select("#", ...) do n = n + i end for _, v in ipairs{...} do n = n + v end return n end
+return f(2, 0, 0, 1)
+
+local function f(...) for k, v in ... do return k, v end end return f(ipairs({"a"}))
+
+local n = 0 for _ in ipairs({false, 1}) do n = n + 1 end for k in pairs({[false] = 1}) do n = n + 10 end return n
+
+local function f(a, b, c) return c, b, a end local function g() return f(1) end local function h() return f(1, 2, 3, 4) end
+return g(), h()
+
+local function f(a, b, ...) local c, d return b, c, d, ... end f(1, 2, 3, 4, 5) return f(1)
+
+local function f() local a local b = a a = 5 return b end f() local s = "" for _ = 1, 2 do local a s = s .. tostring(a) a = 1 end return f(), s
+
+local a = 1 local function f() a = a + 1 return a end local t = {a, f(), a, [a] = f()} return a .. f(), t[1], t[2], t[3]
+
+local t = {} local function f() t.n = (t.n or 0) + 1 return t.n end t[f()], t[f()] = f(), f() return t[1], t[2]
+
+local t = {a = {b = {}}} t.a.b["c" .. 1], t.a.x = 1, 2 t.a.b.c1 = t.a.b.c1 + t.a.x return t.a.b.c1, ("a").len("abc")
+
+local a, b = 5, 0 if not (a > 3 and b) or nil then return 1 elseif not not b and not (a == 5 or false) then return 2 end
+return a > 3 and "x" or "y", nil and 1, false or nil, not nil and 0, (a and nil) == nil
+
+local nan = 0 / 0 return nan == nan, nan ~= nan, nan < 1, nan >= 1, not (nan <= 1), math.huge > 2 ^ 1023
+
+return table.concat({1, 2, 3}, ", ", 2), table.concat({}, "x"), table.concat({1, 2}, 0), select(-2, 1, 2, 3), select("#", select(3, 1, 2))
+
+local t = {1, 2, 3, 4} for i = #t, 1, -1 do if t[i] % 2 == 0 then table.remove(t, i) end end t[#t] = nil t[#t + 1] = 9
+return #t, t[1], t[2], table.getn(t), select("#", unpack({nil, nil, 3}))
+
+local t = {"b", "a", "C", "10", "9"} table.sort(t) return table.concat(t)
+
+return math.max(-1, -2), math.min(3), math.abs(-2.5), math.floor("3.7"), math.floor(2 ^ 40 + 0.5), 7 % 2.5, -1 % 24, 1e10 % 7, math.pi
+
+return ("%d %s %5.1f%%"):format("12", 1e10, "99.5"), ("%.2f"):format(1234567.891), ("%x"):format(2 ^ 40), ("%-6d|%6.3s|"):format(-5, "abcdef")
+
+local v = cjson.decode('{"items":[{"id":"a","n":2},{"id":"b","n":1}]}') table.remove(v.items, 1) v.items[1].n = v.items[1].n + 0.5
+return #v.items, cjson.encode(v.items[1].n), cjson.decode('"x"'), cjson.decode("12"), cjson.decode("false"), cjson.encode(cjson.null)
