@@ -473,6 +473,30 @@ func TestTwoTerabytesAreSpreadOver200Stores(t *testing.T) {
 	require.Greater(t, len(m.layout.Shards), 1024)
 }
 
+func TestStartOfTheLoadOnIdleClusterChangesNothing(t *testing.T) {
+	t.Parallel()
+	const processCount, shardCount = 12, 72
+	var splitKeys [][]byte
+	for index := 1; index < shardCount; index++ {
+		splitKeys = append(splitKeys, fmt.Appendf(nil, "player/%08d", index*modelPlayerCount/shardCount))
+	}
+	m := newModel(t, processCount, 0, splitKeys...)
+	for bucket := range m.bucketBytes {
+		m.bucketBytes[bucket] = 2e9 / modelBucketCount
+	}
+	for range 60 {
+		m.runRound()
+	}
+	changeCount := m.changeCount
+	// The processes notice the load at different times.
+	for range 2 {
+		m.runRound(access{count: modelPlayerCount / shardCount * 3, load: 4e5})
+	}
+	m.runTrades(20, 0)
+	require.Zero(t, m.movedBytes)
+	require.Equal(t, changeCount, m.changeCount)
+}
+
 func TestBalancedClusterMovesNothingAfterItsLoad(t *testing.T) {
 	t.Parallel()
 	const processCount = 12

@@ -102,6 +102,10 @@ func (p *Planner) newRound(
 			r.growth += shard.growthBytes * growthRounds / max(total[dimensionBytes], p.minShardBytes)
 		}
 	}
+	if load := total[dimensionLoad]; load > 2*p.lastLoad && load > p.minShardBytes/bytesPerLoad {
+		p.onsetEndRound = p.round + onsetRounds
+	}
+	p.lastLoad = total[dimensionLoad]
 	for _, process := range getShardProcesses(topology.Processes) {
 		// A process with a full disk takes no copies, but may give some away.
 		if isAvailable(process.Name) || slices.ContainsFunc(shards, func(shard *measuredShard) bool {
@@ -141,6 +145,9 @@ func (p *Planner) newRound(
 		highest, lowest := slices.MaxFunc(r.processes, getShare), slices.MinFunc(r.processes, getShare)
 		high, low := highest.share[dimension], lowest.share[dimension]
 		r.isUneven[dimension] = isDifferenceSignificant(high, low, splitTolerance)
+		if dimension == dimensionLoad && !r.isUneven[dimension] {
+			p.evenLoadRound = p.round
+		}
 		if dimension == dimensionLoad && !isDifferenceSignificant(high, low, tolerance) {
 			p.unevenLoadRounds = 0
 		} else if dimension == dimensionLoad {
@@ -154,9 +161,14 @@ func (r *round) countOutlierRounds() {
 	previous, tolerances := r.outlierRounds, weight{tolerance, tolerance, tolerance}
 	tolerances[dimensionBytes] = max(tolerance, min(r.garbageShare, maxGarbageShare)/2)
 	r.outlierRounds = make(map[string][dimensionCount]int, len(r.processes))
+	// The mean is below 1 in a cluster with few bytes or little load.
+	var mean weight
+	for _, process := range r.processes {
+		mean = mean.add(process.share, 1/float64(len(r.processes)))
+	}
 	for _, process := range r.processes {
 		for dimension, share := range process.share {
-			if math.Abs(share-1) > tolerances[dimension] {
+			if math.Abs(share-mean[dimension]) > tolerances[dimension] {
 				process.outlierRounds[dimension] = previous[process.name][dimension] + 1
 			}
 		}

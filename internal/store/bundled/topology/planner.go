@@ -45,6 +45,11 @@ const (
 	// exceeds its limit by a factor that falls with the rounds since the last split.
 	earlySplitFactor, earlySplitRounds = 4, 10
 	lateSplitFactor, lateSplitRounds   = 1.25, 300
+	// The first samples of a new load make every shard look appended to, and the processes take them at different
+	// times. So nothing is split or moved for onsetRounds after the load has doubled.
+	onsetRounds = 3
+	// loadSplitRounds is the time for which the load must be uneven before it splits an old shard.
+	loadSplitRounds = 10
 	// maxPartitionMoves limits the copies of partitions that move at a time.
 	maxPartitionMoves = 4
 )
@@ -63,6 +68,11 @@ type Planner struct {
 	unevenLoadRounds int
 	// outlierRounds has processState.outlierRounds of the last round.
 	outlierRounds map[string][dimensionCount]int
+	// lastLoad is the total of the last round, and onsetEndRound the end of the onsetRounds after its last doubling.
+	lastLoad      float64
+	onsetEndRound int
+	// evenLoadRound is the last round in which the load was within splitTolerance.
+	evenLoadRound int
 	// lastSplitRound is the last round with a split.
 	lastSplitRound int
 	// degradedRounds is the number of rounds for which some shard has lacked a copy.
@@ -126,6 +136,9 @@ func (p *Planner) PlanRound(
 		return
 	}
 	r.spreadRebuilds()
+	if p.round < p.onsetEndRound && !r.isBalancing {
+		return
+	}
 	splits := r.selectSplits()
 	hasMoved := r.planMoves()
 	r.finishBalancing(hasMoved || len(splits) > 0, reports, usages)
@@ -216,7 +229,7 @@ func (r *round) findSplits(factor float64) (splits []plannedSplit) {
 		if isHeavy(dimensionBytes) {
 			candidates = append(candidates, shard.sizeSplitKey)
 		}
-		if isHeavy(dimensionLoad) {
+		if isHeavy(dimensionLoad) && (shard.isAppending || r.isBalancing || r.round-r.evenLoadRound >= loadSplitRounds) {
 			candidates = append(candidates, shard.loadSplitKey)
 		}
 		// Any key divides the outcomes, even one that leaves all rows on one side.
