@@ -139,3 +139,9 @@ the outlier rounds it still moved 0.1 GB, at the peaks of the sawtooth of overwr
 had counted toward those rounds. They now count only beyond what such rows can explain, and nothing moves.
 
 The price is that a real difference is corrected 20 to 40 s later. An added store and a shard that is appended to do not wait.
+
+The next run on separate machines still made 14 new copies in the first 12 s of `trade`. The cluster had been idle, so
+every share of the load was 0, which had counted as outside the tolerance all along. And with no earlier samples, the
+first writes made every shard look appended to, which waits for nothing. Outliers now refer to the actual mean, nothing
+happens for three rounds after the load has doubled, and a split by load waits for 10. With 45 s of idleness before
+1,000 tx/s on 15 local stores, 11 new copies became none (one run each).

@@ -36,6 +36,22 @@ A safe stop needs reports that are newer than its request. A forwarded report ha
 | The revision is computed after the leaders; slower polls without nodes; renewals of the lease wait for the next report; the forwarded part of a view is reused (measured together) | 4.2 | 99 |
 | A phase per process; at most 128 sockets per measurement of loss | 3.8 | 99 |
 
+## Against 97845f1
+
+`6b9aa1c9` alternated with `97845f1` on a 32-vCPU VM that ran nothing else, with `WARMUP_SECONDS=5 MEASURED_SECONDS=6`. Its host was busy: during the three runs of about 70 s, the vCPUs waited for 780, 316 and 589 s with the old commit, and for 142, 649 and 60 s with the new one.
+
+| Case | 97845f1 | 6b9aa1c9 |
+|---|---|---|
+| Idle | 48 stores: 7.4, 10.6, 7.4 cores; 1,418, 1,294, 1,416 packets per second and store | 200 stores: 4.1, 5.8, 3.1 cores; 90, 99, 91 packets; ready in 5.2, 6.1, 4.6 s |
+| 6 stores at 8,000 tx/s: committed | **3,906**, 7,976, 7,719 (p50 137 ms) | 7,992, **2,796**, 8,091 |
+| Store CPU per offered transaction, µs | 570, 957, 805 | 1,043, 561, 963 |
+| 48 stores at 8,000 tx/s: committed | 7,939, 7,967, **4,287** | **4,114, 4,483, 4,352** |
+| Store CPU per offered transaction, µs | 2,343, 2,605, 2,079 | 2,196, 1,975, 2,537 |
+
+**The goal for 48 stores, 1.3 times the CPU of 6, is missed, and the new commit collapsed in every run.** Each collapse had 59 to 71% conflicts: with 20,000 players, a latency of a second makes most attempts conflict, and the retries keep it there. What starts it was not isolated. The withheld CPU explains the runs with 6 stores, but not the last one with 48, whose host was quiet. The commit has other changes than digests, above all to reads and to the delivery of entries. No profile of a collapse was taken.
+
+At 1,000 tx/s on five cores of the busy machine, 6 stores took 2,639 µs per transaction, 48 took 3,857, and 48 with `--relay-stores 6` took 3,594. The last two were near the limit of those cores. Of the 48 stores' CPU, the monitor had 5%, the streams of batches with their apply 23%, and Go's scheduler 22%. So the reports are no longer the cost. The leads are the chunk that each store gets every 10 ms however little it has, and 24 relays that each have too few transactions to share a packet.
+
 ## Wrong guesses
 
 - **The revision looked as if noise defeated it.** The cause was a bug: it compared the leaders of the previous view with those of a view that had none yet, so every view counted as changed.
