@@ -8,6 +8,7 @@ are in [docs/performance.md](../docs/performance.md).
 
 - [The baseline](baseline.md)
 - [Where the time goes at 97845f1](where-the-time-goes-97845f1.md)
+- [Where the time goes with relays](where-the-time-goes-with-relays.md)
 - [Dropping cluster versions 3 and 4](dropping-versions-3-and-4.md)
 - [The commit path of protocol 4](commit-path.md)
 - [Scaling figures of commit 6c00ec4](scaling-figures.md)
@@ -121,6 +122,7 @@ are in [docs/performance.md](../docs/performance.md).
 
 ## Tests, benchmarks and structure
 
+- [CI in lanes](ci-in-lanes.md)
 - [The history checker and the fault tests](history-checker.md)
 - [Simulation of the whole cluster](simulation.md)
 - [Tests that failed now and then, and the order of CI](test-reliability.md)

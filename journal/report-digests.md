@@ -50,6 +50,15 @@ A safe stop needs reports that are newer than its request. A forwarded report ha
 
 **The goal for 48 stores, 1.3 times the CPU of 6, is missed, and the new commit collapsed in every run.** Each collapse had 59 to 71% conflicts: with 20,000 players, a latency of a second makes most attempts conflict, and the retries keep it there. What starts it was not isolated. The withheld CPU explains the runs with 6 stores, but not the last one with 48, whose host was quiet. The commit has other changes than digests, above all to reads and to the delivery of entries. No profile of a collapse was taken.
 
+With 300,000 players and `MEMORY=1GiB`, on a quieter host, `9ba8cecb` and `97845f1` both carried 8,000 tx/s in all three alternated runs:
+
+| Stores | Store CPU per transaction, µs: 97845f1 | 9ba8cecb | p99 ms: 97845f1 | 9ba8cecb |
+|---|---|---|---|---|
+| 6 | 919, 979, 920 | 1,061, 1,099, 1,331 | 7.8, 7.5, 7.0 | 6.1, 6.3, 6.9 |
+| 48 | 2,461, 2,406, 2,401 | 1,841, 2,342, 1,666 | 41, 29, 25 | 12, 14, 11 |
+
+The ratio of the medians fell from 2.6 to 1.7, partly because six stores cost more than before.
+
 At 1,000 tx/s on five cores of the busy machine, 6 stores took 2,639 µs per transaction, 48 took 3,857, and 48 with `--relay-stores 6` took 3,594. The last two were near the limit of those cores. Of the 48 stores' CPU, the monitor had 5%, the streams of batches with their apply 23%, and Go's scheduler 22%. So the reports are no longer the cost. The leads are the chunk that each store gets every 10 ms however little it has, and 24 relays that each have too few transactions to share a packet.
 
 ## Wrong guesses

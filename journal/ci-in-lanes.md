@@ -1,0 +1,28 @@
+# CI in lanes
+
+## Problem
+
+`.ci/run` took 39 minutes on 32 cores. Its steps ran one after another, and those with clusters wait in real time.
+
+## Measurements
+
+On a machine with other load, so only the CPU times are exact.
+
+| Work | Cost |
+|---|---|
+| Simulation of 32 seeds with the planted bugs, from a cold cache | 60 core-minutes, mostly builds |
+| Fuzz tests | 35 core-minutes, mostly builds |
+| Package `test` | Over 4,100 s of test time, of which 290 s are tests that must run alone |
+| Package `bundled`, package `engine` | 270 s each |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Everything at once | At load averages of 150 to 330, seven tests of package `bundled` timed out |
+| Fixed cores for every job | The estimate was 77 minutes of eight cores, of the 72 that fit, and the cores of waiting tests stay idle |
+| **Four lanes of eight cores for jobs with clusters, and the idle scheduling class for the others** | Chosen |
+
+A lane takes the next job when it is free. Each job has a network namespace, so jobs cannot take each other's ports, and every module,
+also of the earlier releases, is downloaded first. Package `test` is divided into three jobs by the index of each test in its list.
+The known issues ran twice, once for their output, and now run once.
