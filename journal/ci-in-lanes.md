@@ -19,7 +19,7 @@ On a machine with other load, so only the CPU times are exact.
 
 | Option | Result |
 |---|---|
-| Everything at once | At load averages of 150 to 330, seven tests of package `bundled` timed out |
+| Everything at once | At load averages of 150 to 330, five tests of package `bundled` timed out |
 | Fixed cores for every job | The estimate was 77 minutes of eight cores, of the 72 that fit, and the cores of waiting tests stay idle |
 | **Four lanes of eight cores for jobs with clusters, and the idle scheduling class for the others** | Chosen |
 

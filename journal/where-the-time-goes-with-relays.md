@@ -80,7 +80,7 @@ confirms, and a handover from a leader that has twice the delay of its followers
 
 ## Wrong guesses
 
-- Placement looked like the cause of the first run's tail: it made 57 splits as the load began. With manual placement the p99 was
+- Placement looked like the cause of the first run's tail: it made 57 splits as the load began, which is fixed since. With manual placement the p99 was
   still 254 ms.
 - The pacing looked too slow, because a barrier took 3.6 times a shard read. But idle stores, which do not pace, saw 9 ms too.
 - Replacing the two worst log machines was expected to give a quiet log. It gave the slowest follower of all runs.
