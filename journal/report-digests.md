@@ -48,7 +48,7 @@ A safe stop needs reports that are newer than its request. A forwarded report ha
 | 48 stores at 8,000 tx/s: committed | 7,939, 7,967, **4,287** | **4,114, 4,483, 4,352** |
 | Store CPU per offered transaction, µs | 2,343, 2,605, 2,079 | 2,196, 1,975, 2,537 |
 
-**The goal for 48 stores, 1.3 times the CPU of 6, is missed, and the new commit collapsed in every run.** Each collapse had 59 to 71% conflicts: with 20,000 players, a latency of a second makes most attempts conflict, and the retries keep it there. What starts it was not isolated. The withheld CPU explains the runs with 6 stores, but not the last one with 48, whose host was quiet. The commit has other changes than digests, above all to reads and to the delivery of entries. No profile of a collapse was taken.
+**The goal for 48 stores, 1.3 times the CPU of 6, is missed, and the new commit collapsed in every run.** Each collapse had 59 to 71% conflicts: with 20,000 players, a latency of a second makes most attempts conflict, and the retries keep it there. The withheld CPU explains the runs with 6 stores, but not the last one with 48, whose host was quiet. The commit has other changes than digests, above all to reads and to the delivery of entries.
 
 With 300,000 players and `MEMORY=1GiB`, on a quieter host, `9ba8cecb` and `97845f1` both carried 8,000 tx/s in all three alternated runs:
 
@@ -57,7 +57,9 @@ With 300,000 players and `MEMORY=1GiB`, on a quieter host, `9ba8cecb` and `97845
 | 6 | 919, 979, 920 | 1,061, 1,099, 1,331 | 7.8, 7.5, 7.0 | 6.1, 6.3, 6.9 |
 | 48 | 2,461, 2,406, 2,401 | 1,841, 2,342, 1,666 | 41, 29, 25 | 12, 14, 11 |
 
-The ratio of the medians fell from 2.6 to 1.7, partly because six stores cost more than before.
+**The collapse is the leader's garbage collector.** With 20,000 players and 384 MiB per store it recurred on a quiet host in two runs of three, where `97845f1` only had a p99 of 61 to 492 ms. The barrier and the commit of a batch then took 30 to 280 ms around a sync of 0.8 ms, with a third of the machine idle. In three alternated pairs, background marking had 33 to 38% of the leader's CPU samples with 384 MiB, and the p50 rose to between 0.1 and 2 s. With 1 GiB and the same players it stayed at 5 ms. So the leader reaches its Go memory limit, sooner than in the release. Which of its new buffers fill it was not measured, and no test shows it yet. The first guess, the new queues of contended keys, was wrong.
+
+In the table, the ratio of the medians fell from 2.6 to 1.7, partly because six stores cost more than before.
 
 At 1,000 tx/s on five cores of the busy machine, 6 stores took 2,639 µs per transaction, 48 took 3,857, and 48 with `--relay-stores 6` took 3,594. The last two were near the limit of those cores. Of the 48 stores' CPU, the monitor had 5%, the streams of batches with their apply 23%, and Go's scheduler 22%. So the reports are no longer the cost. The leads are the chunk that each store gets every 10 ms however little it has, and 24 relays that each have too few transactions to share a packet.
 

@@ -136,11 +136,22 @@ func TestCheckFailsAfterALostUpdate(t *testing.T) {
 	cluster, storesFlag := startStores(t)
 	runBench(t, storesFlag)
 	runTransaction(t, cluster, func(tx *seqkv.Txn) error {
-		workload.GenerateRows(7, 8, func(key, value []byte) {
-			if bytes.HasSuffix(key, []byte("/0")) {
-				tx.Put(key, value)
+		// The first key whose counter a trade has changed gets its loaded value again.
+		isReverted := false
+		workload.GenerateRows(0, 500, func(key, loadedValue []byte) {
+			if isReverted {
+				return
+			}
+			item, err := tx.Get(t.Context(), key)
+			require.NoError(t, err)
+			counter, err := workload.ParseValue(key, item.Value)
+			require.NoError(t, err)
+			if loadedCounter, _ := workload.ParseValue(key, loadedValue); counter != loadedCounter {
+				tx.Put(key, loadedValue)
+				isReverted = true
 			}
 		})
+		require.True(t, isReverted)
 		return nil
 	})
 	output, err := runCommand(t, slices.Concat(smallRun, []string{storesFlag})...)

@@ -74,12 +74,12 @@ const (
 	// TypePages is a pb.PageRequest, answered with a stream of pb.Dump.
 	TypePages
 
-	// TypeQueueDelays pushes a flow.Delays.EncodeReport that has changed, from protocol version 5.
+	// TypeQueueDelays pushes a flow.Delays.EncodeReport that has changed.
 	TypeQueueDelays
-	// TypeTop is a seqkvv1.GetTopRequest, answered with this process's seqkvv1.Top, from protocol version 5.
+	// TypeTop is a seqkvv1.GetTopRequest, answered with this process's seqkvv1.Top.
 	TypeTop
 
-	// TypePurge is a pb.PurgeRequest, answered with a pb.PurgeResult. It and the next two need cluster version 5.
+	// TypePurge is a pb.PurgeRequest, answered with a pb.PurgeResult.
 	TypePurge
 	// TypeLockErasure is answered with an empty reply if no other open connection has had one.
 	TypeLockErasure

@@ -19,7 +19,7 @@ func (t *Transaction) HasExpiry() bool {
 	return t.IdempotencyTTL != 0
 }
 
-// NewExpiringAdd returns an add that also replaces the deadline of key. It requires cluster version 5.
+// NewExpiringAdd returns an add that also replaces the deadline of key.
 func NewExpiringAdd(key []byte, delta int64, ttl time.Duration) Mutation {
 	return Mutation{Kind: MutationAdd, Key: key, Delta: delta, TTL: ttl, isExpiringAdd: true}
 }

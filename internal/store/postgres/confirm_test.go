@@ -33,13 +33,6 @@ func startWithoutStandbys(t *testing.T, settings ...string) *pgcluster.Cluster {
 	return servers
 }
 
-// newPrimaryConfig is newConfig without the standbys, because a new schema needs an answer from every host.
-func newPrimaryConfig(servers *pgcluster.Cluster) Config {
-	config := newConfig(servers)
-	config.URL = servers.GetPrimary().GetURL()
-	return config
-}
-
 // createSchemaOnPrimary returns a config that lists all hosts, for a schema that was created through the primary alone.
 func createSchemaOnPrimary(t *testing.T, servers *pgcluster.Cluster) Config {
 	config := newPrimaryConfig(servers)

@@ -8,8 +8,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/pgcluster"
 	"github.com/seqkv/seqkv/internal/pgcluster/pgtest"
 )
+
+// newPrimaryConfig is newConfig without the standbys, because a new schema needs an answer from every host.
+func newPrimaryConfig(servers *pgcluster.Cluster) Config {
+	config := newConfig(servers)
+	config.URL = servers.GetPrimary().GetURL()
+	return config
+}
 
 func TestEmptyServerStartsNoSecondCluster(t *testing.T) {
 	t.Parallel()

@@ -111,7 +111,7 @@ func IsSharded(topology *clusterpb.Topology) bool {
 }
 
 // PlanRound modifies topology. reports and usages are of the live processes. While a member is down or
-// stopping, it changes nothing. It requires cluster version 4.
+// stopping, it changes nothing.
 func (p *Planner) PlanRound(
 	topology *clusterpb.Topology, reports map[string]*clusterpb.Report, usages map[string]*clusterpb.Usage,
 ) {

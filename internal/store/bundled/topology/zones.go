@@ -36,7 +36,7 @@ func clearReadGroups(topology *clusterpb.Topology) {
 	}
 }
 
-// UpdateZones gives each process the zone that it reports. It requires cluster version 4.
+// UpdateZones gives each process the zone that it reports.
 func UpdateZones(topology *clusterpb.Topology, reports map[string]*clusterpb.Report) {
 	for _, process := range topology.Processes {
 		if report := reports[process.Name]; report != nil && report.Zone != process.Zone {
@@ -48,7 +48,6 @@ func UpdateZones(topology *clusterpb.Topology, reports map[string]*clusterpb.Rep
 
 // AssignReadGroups gives a read group to each process that has none. Groups have equal sizes, and as few zones as
 // possible. It stores nothing while the ranks give the same groups and no removal is about to change the ranks.
-// It requires cluster version 4.
 func AssignReadGroups(topology *clusterpb.Topology) {
 	if !hasZones(topology) && !hasStoredGroups(topology) {
 		if slices.ContainsFunc(topology.Processes, (*clusterpb.Process).GetIsRemoving) {
@@ -214,7 +213,7 @@ func GetZoneWarnings(topology *clusterpb.Topology, reports map[string]*clusterpb
 		}
 	}
 	if len(ignored) > 0 {
-		warnings = append(warnings, fmt.Sprintf("--zone of stores %q has no effect before cluster version 4", ignored))
+		warnings = append(warnings, fmt.Sprintf("--zone of stores %q is not in the topology yet", ignored))
 	}
 	if !hasZones(topology) || topology.ReplicaCount == 1 {
 		return warnings

@@ -71,7 +71,7 @@ func TestZonesThatAreReportedLaterAreHonored(t *testing.T) {
 	for _, process := range newZonedProcesses(0, 6, 3) {
 		reports[process.Name] = &clusterpb.Report{Zone: process.Zone}
 	}
-	require.Contains(t, topology.GetZoneWarnings(layout, reports)[0], "no effect before cluster version 4")
+	require.Contains(t, topology.GetZoneWarnings(layout, reports)[0], "not in the topology yet")
 	topology.UpdateZones(layout, reports)
 	require.Contains(t, topology.GetZoneWarnings(layout, reports)[0], `zone "zone-0" has most copies`)
 	topology.AssignReadGroups(layout)

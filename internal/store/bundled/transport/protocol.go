@@ -23,10 +23,10 @@ const (
 	TypeDescribe    // None, Description.
 	TypeRecover     // RecoverRequest, none.
 	TypeProbeTerm   // Probe, ProbeReply.
-	TypeUsage       // UsageRequest, Usage. It needs cluster version 4.
-	TypeSnapshot    // pb.SnapshotRequest, PinnedExtents. It needs cluster version 4.
-	TypeShareRanges // SharedRanges, no reply. It needs protocol version 5.
-	TypeCachePage   // KeyRange, CachePage. It needs protocol version 5.
+	TypeUsage       // UsageRequest, Usage.
+	TypeSnapshot    // pb.SnapshotRequest, PinnedExtents.
+	TypeShareRanges // SharedRanges, no reply.
+	TypeCachePage   // KeyRange, CachePage.
 	_               // Protocol version 5 sends demands for batches with this type.
 	TypeRun         // RunChunk, and an empty reply to the last one. It needs cluster version 6.
 	TypeStaging     // StagingRequest, StagingReport. It needs cluster version 6.
