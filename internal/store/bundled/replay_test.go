@@ -23,7 +23,7 @@ func TestRestartedStoreReplaysLongBacklog(t *testing.T) {
 		decisions := make([]*storetest.Decision, batchSize)
 		for offset := range decisions {
 			index := batch*batchSize + offset
-			value := fmt.Sprint(index, strings.Repeat("v", valueBytes))
+			value := fmt.Sprint(index, newRandomValue(valueBytes))
 			decisions[offset] = w.NewWinner(storetest.Put(fmt.Sprint("key", index%keyCount), value))
 		}
 		w.Apply(decisions...)
