@@ -26,3 +26,10 @@ On a machine with other load, so only the CPU times are exact.
 A lane takes the next job when it is free. Each job has a network namespace, so jobs cannot take each other's ports, and every module,
 also of the earlier releases, is downloaded first. Package `test` is divided into three jobs by the index of each test in its list.
 The known issues ran twice, once for their output, and now run once.
+
+## The first run
+
+From a cold build cache on 32 cores, the simulation ended after 1,212 s, because it gets only idle time. The longest jobs in lanes were the
+store's faults under the race detector (756 s) and a third of package `test` (530 s). All other packages under the race detector took over 1,000 s
+in one job and ended last, so they are two jobs now. The lanes have about 4,500 s of work, which is 19 minutes each, and the checks of the
+installation follow. So the goal of 20 minutes from a cold cache needs less work, not another order.
