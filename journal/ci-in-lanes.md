@@ -33,3 +33,8 @@ From a cold build cache on 32 cores, the simulation ended after 1,212 s, because
 store's faults under the race detector (756 s) and a third of package `test` (530 s). All other packages under the race detector took over 1,000 s
 in one job and ended last, so they are two jobs now. The lanes have about 4,500 s of work, which is 19 minutes each, and the checks of the
 installation follow. So the goal of 20 minutes from a cold cache needs less work, not another order.
+
+In the second run, the race detector's own code crashed with SIGSEGV under `synctest.Run`, in package `sequencer`. The runtime of Go 1.26 gives
+all timers of a bubble one race context (`unlockAndRun` in `time.go`), and threads can use it at once. That is the likely cause; golang/go#78156
+reports a failure of the detector under `synctest` too. That package now runs on one thread under the detector, which still finds races by their
+missing order. Other packages with bubbles could crash alike.
