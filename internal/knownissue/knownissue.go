@@ -1,4 +1,4 @@
-// Package knownissue marks the tests of the README's known issues as expected to fail.
+// Package knownissue marks the tests of docs/known-issues.md as expected to fail.
 package knownissue
 
 import (
