@@ -485,6 +485,7 @@ func (m *Report) CloneVT() *Report {
 	r.Latency = m.Latency
 	r.Delay = m.Delay
 	r.MedianDelay = m.MedianDelay
+	r.CpuShare = m.CpuShare
 	r.Penalty = m.Penalty
 	r.Loss = m.Loss.CloneVT()
 	r.NeedsCheckpoint = m.NeedsCheckpoint
@@ -1898,6 +1899,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.MedianDelay != that.MedianDelay {
+		return false
+	}
+	if this.CpuShare != that.CpuShare {
 		return false
 	}
 	if !this.Loss.EqualVT(that.Loss) {
@@ -4314,6 +4318,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.CpuShare != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuShare))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.MedianDelay != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MedianDelay))
 		i--
@@ -6446,6 +6457,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.MedianDelay != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MedianDelay))
+	}
+	if m.CpuShare != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CpuShare))
 	}
 	if m.Loss != nil {
 		l = m.Loss.SizeVT()
@@ -10590,6 +10604,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MedianDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuShare", wireType)
+			}
+			m.CpuShare = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuShare |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17865,6 +17898,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MedianDelay |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuShare", wireType)
+			}
+			m.CpuShare = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuShare |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
