@@ -63,6 +63,7 @@ func runDirectly(
 	ctx context.Context, db *seqkv.DB, transaction *workload.Transaction, record *loadgen.Record,
 ) (*seqkv.Outcome, error) {
 	for start := time.Now(); ; {
+		record.BeginAttempt()
 		tx := &directTxn{db: db}
 		var outcome *seqkv.Outcome
 		err := transaction.Run(ctx, tx)
@@ -72,8 +73,8 @@ func runDirectly(
 			outcome, err = db.Commit(ctx, &tx.request)
 		}
 		// A refused attempt did not conflict, so it does not count.
-		if !errors.Is(err, seqkv.ErrOverloaded) {
-			record.Attempts++
+		if errors.Is(err, seqkv.ErrOverloaded) {
+			record.Attempts--
 		}
 		if err == nil && outcome.Status != seqkv.StatusCommitted {
 			err = &seqkv.OutcomeError{Outcome: outcome}

@@ -19,6 +19,7 @@ import (
 const (
 	eventRollingRestart = "rolling-restart"
 	eventRollingUpgrade = "rolling-upgrade"
+	eventFinalize       = "finalize"
 	eventOverload       = "overload"
 	eventCPUHog         = "cpu-hog"
 	eventLoginStorm     = "login-storm"
@@ -26,9 +27,9 @@ const (
 )
 
 // EventSyntax describes the names of events.
-const EventSyntax = "rolling-restart, rolling-upgrade, restart-all, overload, cpu-hog, login-storm, or " +
-	"ACTION-TARGET[+ACTION-TARGET] with ACTION kill, restart, pause, partition, drop, delay, busy, starve or evict and " +
-	"TARGET sequencer, standby, store-leader, store-follower, store-copy or both"
+const EventSyntax = "rolling-restart, rolling-upgrade, finalize, restart-all, overload, cpu-hog, login-storm, " +
+	"or ACTION-TARGET[+ACTION-TARGET] with ACTION kill, restart, pause, partition, drop, delay, busy, starve, throttle " +
+	"or evict and TARGET sequencer, standby, store-leader, store-follower, store-copy, relay or both"
 
 const (
 	// A cluster has recovered when no transaction has been in flight for recoveredAge.
@@ -51,6 +52,8 @@ type PhaseResult struct {
 	AdmittedP99         float64 `json:"admitted_p99_ms"`
 	Longest             float64 `json:"longest_stall_ms"`
 	LongestWithoutRetry float64 `json:"longest_without_retry_ms"`
+	LongestFirstAttempt float64 `json:"longest_first_attempt_ms"`
+	SlowCount           int64   `json:"over_100ms"`
 	FailedCount         int64   `json:"failed"`
 	RefusedCount        int64   `json:"refused"`
 	// OnlineP99 is loadgen.Interval.GetOnlineP99.
@@ -65,7 +68,8 @@ type TrialResult struct {
 	TargetNames []string      `json:"victims,omitempty"`
 	Phases      []PhaseResult `json:"phases"`
 	// RoleMoveSeconds is the time until no slow target was the sequencer or the store leader, or zero if that did
-	// not happen. ReadySeconds is the time that the stopped targets took from their start to readiness.
+	// not happen. ReadySeconds is the time that the stopped targets took from their start to readiness,
+	// or the longest such time of a store in a rolling restart.
 	RoleMoveSeconds float64 `json:"role_move_s,omitempty"`
 	ReadySeconds    float64 `json:"ready_s,omitempty"`
 	// RecoverySeconds is how long after an overload or a CPU hog p99 stayed at or above 50 ms.
@@ -76,13 +80,15 @@ type TrialResult struct {
 
 // EventResult is the trials of one event.
 type EventResult struct {
-	Name         string         `json:"name"`
-	Longest      float64        `json:"longest_stall_ms"`
-	MedianStall  float64        `json:"median_stall_ms"`
-	WorstP99     float64        `json:"worst_p99_ms"`
-	FailedCount  int64          `json:"failed"`
-	RefusedCount int64          `json:"refused"`
-	Trials       []*TrialResult `json:"trials"`
+	Name                string         `json:"name"`
+	Longest             float64        `json:"longest_stall_ms"`
+	LongestFirstAttempt float64        `json:"longest_first_attempt_ms"`
+	SlowCount           int64          `json:"over_100ms"`
+	MedianStall         float64        `json:"median_stall_ms"`
+	WorstP99            float64        `json:"worst_p99_ms"`
+	FailedCount         int64          `json:"failed"`
+	RefusedCount        int64          `json:"refused"`
+	Trials              []*TrialResult `json:"trials"`
 }
 
 // trial is the state of one injection.
@@ -103,6 +109,8 @@ func parseEvent(name string) (func(*trial, context.Context) error, error) {
 		return (*trial).runRollingRestart, nil
 	case eventRollingUpgrade:
 		return (*trial).runRollingUpgrade, nil
+	case eventFinalize:
+		return (*trial).runFinalization, nil
 	case eventOverload:
 		return (*trial).runOverload, nil
 	case eventCPUHog:
@@ -152,8 +160,12 @@ func (o *Options) validateEvents() error {
 			return fmt.Errorf("--event %s needs a cluster that the benchmark starts, not store addresses", name)
 		case o.NodeCount < 3:
 			return fmt.Errorf("--nodes is %d, expected at least 3 with --event %s", o.NodeCount, name)
-		case name == eventRollingUpgrade && o.OldBinary == "":
-			return errors.New("--event rolling-upgrade requires --old-binary")
+		case (name == eventRollingUpgrade || name == eventFinalize) && o.OldBinary == "":
+			return fmt.Errorf("--event %s requires --old-binary", name)
+		case name == eventFinalize && slices.Index(o.Events, name) < len(o.Events)-1:
+			return errors.New("--event finalize must be the last, because it cannot be undone")
+		case strings.Contains(name, targetRelay) && o.RelayCount == 0:
+			return fmt.Errorf("--event %s requires --relays", name)
 		case o.Cluster.Backend == devcluster.BackendPostgres &&
 			(strings.Contains(name, targetStoreLeader) || strings.Contains(name, targetBoth)):
 			return fmt.Errorf("--event %s needs a store leader, which --backend postgres does not have; use "+
@@ -207,6 +219,8 @@ func summarizePhase(name string, phase *loadgen.Phase, end loadgen.Time) PhaseRe
 		AdmittedP99:         loadgen.ToMilliseconds(phase.Admitted.GetQuantile(0.99)),
 		Longest:             loadgen.ToMilliseconds(phase.Latencies.Longest),
 		LongestWithoutRetry: loadgen.ToMilliseconds(phase.LongestWithoutRetry),
+		LongestFirstAttempt: loadgen.ToMilliseconds(phase.LongestFirstAttempt),
+		SlowCount:           phase.SlowCount,
 		FailedCount:         phase.Latencies.FailedCount,
 		RefusedCount:        phase.Latencies.RefusedCount,
 		OnlineP99:           phase.Intervals.Merge().GetOnlineP99(),
@@ -222,7 +236,11 @@ func (r *runner) runEvents(ctx context.Context, schedule loadgen.Schedule, stead
 	for _, name := range r.options.Events {
 		event := &EventResult{Name: name}
 		var stalls []float64
-		for index := range r.options.TrialCount {
+		trialCount := r.options.TrialCount
+		if name == eventFinalize {
+			trialCount = 1
+		}
+		for index := range trialCount {
 			result, err := r.runTrial(ctx, name, schedule)
 			if err != nil {
 				return fmt.Errorf("%s, trial %d: %w", name, index+1, err)
@@ -231,6 +249,8 @@ func (r *runner) runEvents(ctx context.Context, schedule loadgen.Schedule, stead
 			var stall float64
 			for _, phase := range result.Phases {
 				stall, event.WorstP99 = max(stall, phase.Longest), max(event.WorstP99, phase.P99)
+				event.LongestFirstAttempt = max(event.LongestFirstAttempt, phase.LongestFirstAttempt)
+				event.SlowCount += phase.SlowCount
 				event.FailedCount += phase.FailedCount
 				event.RefusedCount += phase.RefusedCount
 			}
@@ -297,9 +317,9 @@ func (t *trial) waitUntilRecovered(ctx context.Context, minimum time.Duration) e
 func (t *TrialResult) getSummary() string {
 	parts := slices.Clone(t.TargetNames)
 	for _, phase := range t.Phases {
-		summary := fmt.Sprintf("%s (%.1f s): committed %.0f/s, stall %.1f ms (%.1f without retry), p99 %s "+
-			"(%s in the worst 10 s), failed %d, refused %d",
-			phase.Name, phase.Seconds, phase.CommittedPerSecond, phase.Longest, phase.LongestWithoutRetry,
+		summary := fmt.Sprintf("%s (%.1f s): committed %.0f/s, stall %.1f ms (first attempt %.1f), "+
+			"%d over 100 ms, p99 %s (%s in the worst 10 s), failed %d, refused %d",
+			phase.Name, phase.Seconds, phase.CommittedPerSecond, phase.Longest, phase.LongestFirstAttempt, phase.SlowCount,
 			loadgen.FormatLatency(phase.P99), loadgen.FormatLatency(phase.WorstP99), phase.FailedCount,
 			phase.RefusedCount)
 		if phase.OnlineP99 > 0 {

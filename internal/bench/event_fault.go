@@ -12,6 +12,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/bench/loadgen"
 	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 // Actions and targets of faults.
@@ -30,6 +31,9 @@ const (
 	faultDelay  = 50 * time.Millisecond
 	// actionStarve confines its target to one core.
 	actionStarve = "starve"
+	// actionThrottle suspends its target for throttledDuration of every throttlePeriod, as a CPU quota does.
+	actionThrottle                    = "throttle"
+	throttledDuration, throttlePeriod = 70 * time.Millisecond, 100 * time.Millisecond
 	// actionEvict restarts a store with cold caches.
 	actionEvict = "evict"
 
@@ -39,13 +43,19 @@ const (
 	targetStoreFollower = "store-follower"
 	// targetStoreCopy is the last store that is not the leader. With a dedicated log it has only shards.
 	targetStoreCopy = "store-copy"
+	// targetRelay is the first relay of a host. Its nodes are timed during the fault.
+	targetRelay = "relay"
 	// targetBoth is the sequencer and the store leader.
 	targetBoth = "both"
 )
 
-var slowingActions = []string{actionDrop, actionDelay, actionBusy, actionStarve, actionEvict}
+var slowingActions = []string{actionDrop, actionDelay, actionBusy, actionStarve, actionThrottle, actionEvict}
 
 var actions = slices.Concat([]string{actionKill, actionRestart, actionPause, actionPartition}, slowingActions)
+
+var faultTargets = []string{
+	targetSequencer, targetStandby, targetStoreLeader, targetStoreFollower, targetStoreCopy, targetRelay,
+}
 
 type fault struct{ action, target string }
 
@@ -61,9 +71,7 @@ func parseFaults(name string) (faults []fault, ok bool) {
 			targets = []string{targetSequencer, targetStoreLeader}
 		}
 		for _, target := range targets {
-			if !slices.Contains(actions, action) ||
-				!slices.Contains([]string{targetSequencer, targetStandby, targetStoreLeader, targetStoreFollower, targetStoreCopy},
-					target) ||
+			if !slices.Contains(actions, action) || !slices.Contains(faultTargets, target) ||
 				slices.ContainsFunc(faults, func(other fault) bool { return other.target == target }) {
 				return nil, false
 			}
@@ -92,6 +100,8 @@ func (s serverProcess) ExcludeUntil(loadgen.Time)       {}
 func (t *trial) findTarget(target string) (string, targetProcess, error) {
 	name := t.status.GetStoreLeader()
 	switch target {
+	case targetRelay:
+		return t.relays[0].Name, serverProcess{t.relays[0]}, nil
 	case targetSequencer:
 		name = t.status.GetSequencer()
 	case targetStandby:
@@ -144,6 +154,7 @@ func (t *trial) runFaults(ctx context.Context, faults []fault) error {
 		injections, repairs = append(injections, inject), append(repairs, repair)
 	}
 	t.beginPhase("fault")
+	t.markTimeline("the targets are %q", t.result.TargetNames)
 	if err := runConcurrently(injections); err != nil {
 		return err
 	}
@@ -210,6 +221,14 @@ func (t *trial) prepareFault(
 		cpus := child.ListCPUs()
 		inject = func() error { return child.SetAffinity(cpus[max(len(cpus)-1, 0):]) }
 		repair = func() error { return child.SetAffinity(cpus) }
+	case actionThrottle:
+		throttleCtx, cancel := context.WithCancel(ctx)
+		var throttler errgroup.Group
+		inject = func() error {
+			throttler.Go(func() error { return throttleChild(throttleCtx, process.GetChild()) })
+			return nil
+		}
+		repair = func() error { cancel(); return throttler.Wait() }
 	case actionEvict:
 		inject = func() error { return t.restartCold(ctx, t.cluster.FindProcess(name)) }
 		repair = func() error { return nil }
@@ -229,6 +248,20 @@ func (t *trial) prepareFault(
 		return repair()
 	}
 	return excludeAndInject, repairAndInclude
+}
+
+// throttleChild does actionThrottle until ctx ends, and leaves child running.
+func throttleChild(ctx context.Context, child *devcluster.Child) error {
+	for wakeup.Sleep(ctx, throttlePeriod-throttledDuration) {
+		if err := pauseChild(child); err != nil {
+			return err
+		}
+		time.Sleep(throttledDuration)
+		if err := resumeChild(child); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // restartCold restarts store without its caches, and begins the phase "cold" once it is ready.

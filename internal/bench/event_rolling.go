@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/bench/loadgen"
@@ -24,19 +25,43 @@ func (t *trial) runRollingRestart(ctx context.Context) error {
 	if err := t.restartNodes(ctx, ""); err != nil {
 		return err
 	}
+	if len(t.relays) > 0 {
+		t.beginPhase("relays")
+		if err := t.restartServers(ctx, t.relays, ""); err != nil {
+			return err
+		}
+	}
 	t.beginPhase("stores")
 	return t.restartStores(ctx, "")
 }
 
-// runRollingUpgrade upgrades the stores and then the nodes, and rolls back in the opposite order.
-func (t *trial) runRollingUpgrade(ctx context.Context) error {
+// upgradeProcesses upgrades the stores and then the nodes.
+func (t *trial) upgradeProcesses(ctx context.Context) error {
 	t.beginPhase("upgrade")
 	for _, restart := range []func(context.Context, string) error{t.restartStores, t.restartNodes} {
 		if err := restart(ctx, t.options.Binary); err != nil {
 			return err
 		}
 	}
-	if err := t.settle(ctx); err != nil {
+	return t.settle(ctx)
+}
+
+// runFinalization upgrades all processes and finalizes the upgrade.
+func (t *trial) runFinalization(ctx context.Context) error {
+	if err := t.upgradeProcesses(ctx); err != nil {
+		return err
+	}
+	t.beginPhase("finalize")
+	if _, err := t.cluster.RunCommandWith(ctx, t.options.Binary, "upgrade", "finalize",
+		"--stores", strings.Join(t.cluster.StoreAddresses, ",")); err != nil {
+		return err
+	}
+	return t.waitUntilRecovered(ctx, t.options.EventDuration)
+}
+
+// runRollingUpgrade upgrades all processes, and rolls back in the opposite order.
+func (t *trial) runRollingUpgrade(ctx context.Context) error {
+	if err := t.upgradeProcesses(ctx); err != nil {
 		return err
 	}
 	t.beginPhase("rollback")
@@ -114,7 +139,18 @@ func (t *trial) restartServers(ctx context.Context, servers []*devcluster.Proces
 	for _, server := range servers {
 		t.markTimeline("restarting %s", server.Name)
 		server.Command = slices.Concat([]string{cmp.Or(binary, server.Command[0])}, server.Command[1:])
-		if err := cmp.Or(server.Restart(ctx), loadgen.SleepUntil(ctx, loadgen.Now().Add(waveGap))); err != nil {
+		if err := server.Stop(); err != nil {
+			return err
+		}
+		t.markTimeline("starting %s", server.Name)
+		start := time.Now()
+		if err := server.Restart(ctx); err != nil {
+			return err
+		}
+		if t.markTimeline("%s is ready", server.Name); server.DataDirectory != "" {
+			t.result.ReadySeconds = max(t.result.ReadySeconds, time.Since(start).Seconds())
+		}
+		if err := loadgen.SleepUntil(ctx, loadgen.Now().Add(waveGap)); err != nil {
 			return err
 		}
 	}

@@ -184,12 +184,12 @@ func (s *StepReport) writeEvents(table io.Writer) {
 	if s.Steady == nil {
 		return
 	}
-	fmt.Fprintln(table, "event\ttrials\tlongest stall\tmedian stall\tworst p99\tfailed\trefused")
-	fmt.Fprintf(table, "none\t-\t%.1f ms\t-\t%s\t%d\t%d\n", s.Steady.Longest, loadgen.FormatLatency(s.Steady.P99),
-		s.Steady.FailedCount, s.Steady.RefusedCount)
+	fmt.Fprintln(table, "event\ttrials\tlongest first attempt\tlongest stall\tmedian stall\tover 100 ms\tworst p99\tfailed\trefused")
+	fmt.Fprintf(table, "none\t-\t%.1f ms\t%.1f ms\t-\t%d\t%s\t%d\t%d\n", s.Steady.LongestFirstAttempt, s.Steady.Longest,
+		s.Steady.SlowCount, loadgen.FormatLatency(s.Steady.P99), s.Steady.FailedCount, s.Steady.RefusedCount)
 	for _, event := range s.Events {
-		fmt.Fprintf(table, "%s\t%d\t%.1f ms\t%.1f ms\t%s\t%d\t%d\n",
-			event.Name, len(event.Trials), event.Longest, event.MedianStall,
+		fmt.Fprintf(table, "%s\t%d\t%.1f ms\t%.1f ms\t%.1f ms\t%d\t%s\t%d\t%d\n",
+			event.Name, len(event.Trials), event.LongestFirstAttempt, event.Longest, event.MedianStall, event.SlowCount,
 			loadgen.FormatLatency(event.WorstP99), event.FailedCount, event.RefusedCount)
 	}
 	fmt.Fprintln(table)

@@ -157,7 +157,7 @@ func (w *worker) NewExecutor(random *rand.Rand) loadgen.Executor {
 	var current *loadgen.Record
 	retryOption := seqkv.WithRetryTimeout(w.spec.GetRetryTimeout())
 	runAttempt := func(tx *seqkv.Txn) error {
-		current.Attempts++
+		current.BeginAttempt()
 		err := transaction.Run(ctx, tx)
 		if err == nil {
 			current.ID = tx.ID()

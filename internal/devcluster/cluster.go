@@ -182,7 +182,12 @@ func (c *Cluster) initialize(ctx context.Context) error {
 // RunCommand runs the binary with arguments, and --tls-dir if the cluster uses TLS. It returns the
 // standard output.
 func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
-	command := exec.CommandContext(ctx, c.options.Binary, slices.Concat(arguments, c.getTLSFlags())...)
+	return c.RunCommandWith(ctx, c.options.Binary, arguments...)
+}
+
+// RunCommandWith is RunCommand for another binary than that of the cluster.
+func (c *Cluster) RunCommandWith(ctx context.Context, binary string, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, binary, slices.Concat(arguments, c.getTLSFlags())...)
 	command.Env = getChildEnvironment(c.options.Environment)
 	var standardError bytes.Buffer
 	command.Stderr = &standardError

@@ -62,7 +62,9 @@ type Record struct {
 	// Version is the version of the commit.
 	Version uint64
 	// Attempts counts the runs of the transaction's function.
-	Attempts uint32
+	Attempts uint16
+	// firstAttemptMilliseconds is the time from Start to the second run. Workers of protocol version 5 leave it zero.
+	firstAttemptMilliseconds uint16
 	// Tag is defined by the workload, except for TagFlags.
 	Tag uint32
 }
@@ -70,6 +72,21 @@ type Record struct {
 // SetLateness records that the transaction begins to run now.
 func (r *Record) SetLateness() {
 	r.LatenessMicroseconds = uint32(min(Now().Sub(r.Start).Microseconds(), math.MaxUint32))
+}
+
+// BeginAttempt records that a run of the transaction's function begins now.
+func (r *Record) BeginAttempt() {
+	if r.Attempts = min(r.Attempts, math.MaxUint16-1) + 1; r.Attempts == 2 {
+		r.firstAttemptMilliseconds = uint16(min(Now().Sub(r.Start).Milliseconds(), math.MaxUint16))
+	}
+}
+
+// getFirstAttempt returns the time from Start to the end of the first attempt.
+func (r *Record) getFirstAttempt() time.Duration {
+	if r.Attempts > 1 {
+		return time.Duration(r.firstAttemptMilliseconds) * time.Millisecond
+	}
+	return r.End.Sub(r.Start)
 }
 
 func (r *Record) getLateness() time.Duration {
@@ -172,7 +189,7 @@ func (l *ledger) allocate(start Time) *Record {
 	}
 	record := &l.records[position%capacity]
 	record.Start, record.End, record.LatenessMicroseconds = start, 0, 0
-	record.ID, record.Version, record.Attempts, record.Tag = [16]byte{}, 0, 0, 0
+	record.ID, record.Version, record.Attempts, record.firstAttemptMilliseconds, record.Tag = [16]byte{}, 0, 0, 0, 0
 	atomic.StoreUint64(&record.position, position)
 	record.storeState(StatePending)
 	l.header.head.Store(position + 1)

@@ -57,7 +57,7 @@ type SizeClass struct {
 
 func (c *SizeClass) add(record *Record) {
 	c.Latencies.add(record)
-	c.MaxAttempts = max(c.MaxAttempts, record.Attempts)
+	c.MaxAttempts = max(c.MaxAttempts, uint32(record.Attempts))
 }
 
 func (c *SizeClass) merge(other *SizeClass) {
@@ -74,6 +74,10 @@ type Phase struct {
 	Admitted Latencies
 	// LongestWithoutRetry separates the stall of the service from the conflicts that follow it.
 	LongestWithoutRetry time.Duration
+	// LongestFirstAttempt also covers the first attempts of the transactions that retried.
+	LongestFirstAttempt time.Duration
+	// SlowCount is the number of transactions that failed or took more than slowLatency.
+	SlowCount int64
 	// Intervals count from Start.
 	Intervals Intervals
 }
@@ -144,19 +148,23 @@ func (m *Measurement) add(record *Record, isExcluded bool) {
 		m.InBurst.add(record)
 	}
 	m.GetInterval(record.Start).add(record)
+	var slowCount int64
+	if !record.State.IsSuccess() || record.End.Sub(record.Start) > slowLatency {
+		slowCount = 1
+	}
+	m.SlowCount += slowCount
 	for _, phase := range slices.Backward(m.phases) {
 		if phase.Start <= record.End {
 			phase.Latencies.add(record)
 			phase.addAdmitted(*record)
 			phase.Intervals.getOrCreate(record.End.Sub(phase.Start)).add(record)
+			phase.SlowCount += slowCount
+			phase.LongestFirstAttempt = max(phase.LongestFirstAttempt, record.getFirstAttempt())
 			if record.Attempts <= 1 {
 				phase.LongestWithoutRetry = max(phase.LongestWithoutRetry, record.End.Sub(record.Start))
 			}
 			break
 		}
-	}
-	if !record.State.IsSuccess() || record.End.Sub(record.Start) > slowLatency {
-		m.SlowCount++
 	}
 	if record.State != StateDropped && record.Tag&TagResubmitted == 0 {
 		m.Lateness.add(record.getLateness())

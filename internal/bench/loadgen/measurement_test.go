@@ -124,3 +124,19 @@ func TestMergedPartsEqualOneMeasurement(t *testing.T) {
 	decoded.End++
 	require.ErrorContains(t, parts[0].Merge(&decoded), "measurement covers")
 }
+
+func TestPhaseSeparatesFirstAttemptFromRetries(t *testing.T) {
+	start := Now().Add(-300 * time.Millisecond)
+	measurement := newMeasurement(1, start, start.Add(time.Minute))
+	phase := measurement.BeginPhase(start)
+	retried := &Record{State: StateCommitted, Start: start, End: start.Add(time.Minute)}
+	for range 3 {
+		retried.BeginAttempt()
+	}
+	measurement.add(retried, false)
+	measurement.add(&Record{State: StateCommitted, Start: start, End: start.Add(slowLatency), Attempts: 1}, false)
+	require.Equal(t, slowLatency, phase.LongestWithoutRetry)
+	require.GreaterOrEqual(t, phase.LongestFirstAttempt, 300*time.Millisecond)
+	require.Less(t, phase.LongestFirstAttempt, phase.Latencies.Longest)
+	require.EqualValues(t, 1, phase.SlowCount)
+}
