@@ -2153,7 +2153,11 @@ type Chunk struct {
 	// has them. Set for summaries of the partitions above 0, from cluster version 4.
 	Committed *Guard `protobuf:"bytes,10,opt,name=committed,proto3" json:"committed,omitempty"`
 	// Between stores, where entries are batches: all their entries of partition 0, reduced for the receiver.
-	Joined        *Chunk `protobuf:"bytes,11,opt,name=joined,proto3" json:"joined,omitempty"`
+	Joined *Chunk `protobuf:"bytes,11,opt,name=joined,proto3" json:"joined,omitempty"`
+	// Between stores: the changes of the batches that are sent without their results, in the receiver's shards.
+	Shards []*ShardChanges `protobuf:"bytes,12,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The log is busy, so the receiver should get from it only the shards that it forwards to their other copies.
+	ShouldForward bool `protobuf:"varint,13,opt,name=should_forward,json=shouldForward,proto3" json:"should_forward,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2237,6 +2241,113 @@ func (x *Chunk) GetJoined() *Chunk {
 	return nil
 }
 
+func (x *Chunk) GetShards() []*ShardChanges {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Chunk) GetShouldForward() bool {
+	if x != nil {
+		return x.ShouldForward
+	}
+	return false
+}
+
+// ShardChanges is the writes and outcomes of consecutive batches in one shard. Package feed has the format.
+type ShardChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	SlotStart     uint64                 `protobuf:"varint,3,opt,name=slot_start,json=slotStart,proto3" json:"slot_start,omitempty"`
+	SlotEnd       uint64                 `protobuf:"varint,4,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
+	FirstSequence uint64                 `protobuf:"varint,5,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	Items         []byte                 `protobuf:"bytes,6,opt,name=items,proto3" json:"items,omitempty"`
+	IsCompressed  bool                   `protobuf:"varint,7,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardChanges) Reset() {
+	*x = ShardChanges{}
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardChanges) ProtoMessage() {}
+
+func (x *ShardChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardChanges.ProtoReflect.Descriptor instead.
+func (*ShardChanges) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ShardChanges) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ShardChanges) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ShardChanges) GetSlotStart() uint64 {
+	if x != nil {
+		return x.SlotStart
+	}
+	return 0
+}
+
+func (x *ShardChanges) GetSlotEnd() uint64 {
+	if x != nil {
+		return x.SlotEnd
+	}
+	return 0
+}
+
+func (x *ShardChanges) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *ShardChanges) GetItems() []byte {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *ShardChanges) GetIsCompressed() bool {
+	if x != nil {
+		return x.IsCompressed
+	}
+	return false
+}
+
 type FollowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stream starts with batch after_sequence + 1.
@@ -2247,7 +2358,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2370,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[22]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2383,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{22}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FollowRequest) GetAfterSequence() uint64 {
@@ -2313,7 +2424,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2436,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[23]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2449,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{23}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadRequest) GetKeys() [][]byte {
@@ -2432,7 +2543,7 @@ type ScanRange struct {
 
 func (x *ScanRange) Reset() {
 	*x = ScanRange{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2555,7 @@ func (x *ScanRange) String() string {
 func (*ScanRange) ProtoMessage() {}
 
 func (x *ScanRange) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[24]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2568,7 @@ func (x *ScanRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRange.ProtoReflect.Descriptor instead.
 func (*ScanRange) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{24}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ScanRange) GetStart() []byte {
@@ -2506,7 +2617,7 @@ type ExpiryScan struct {
 
 func (x *ExpiryScan) Reset() {
 	*x = ExpiryScan{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2629,7 @@ func (x *ExpiryScan) String() string {
 func (*ExpiryScan) ProtoMessage() {}
 
 func (x *ExpiryScan) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[25]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2642,7 @@ func (x *ExpiryScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryScan.ProtoReflect.Descriptor instead.
 func (*ExpiryScan) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{25}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExpiryScan) GetStart() []byte {
@@ -2594,7 +2705,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2717,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[26]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2730,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{26}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadResult) GetError() *Error {
@@ -2721,7 +2832,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2844,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[27]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2857,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{27}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Member) GetName() string {
@@ -2853,7 +2964,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2976,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[28]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2989,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{28}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoreStatus) GetBackend() string {
@@ -2959,7 +3070,7 @@ type SequencerStatus struct {
 
 func (x *SequencerStatus) Reset() {
 	*x = SequencerStatus{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3082,7 @@ func (x *SequencerStatus) String() string {
 func (*SequencerStatus) ProtoMessage() {}
 
 func (x *SequencerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[29]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3095,7 @@ func (x *SequencerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus.ProtoReflect.Descriptor instead.
 func (*SequencerStatus) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{29}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SequencerStatus) GetVersions() []*SequencerStatus_Version {
@@ -3035,7 +3146,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3158,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[30]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3171,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{30}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Announcement) GetOrigin() uint64 {
@@ -3120,7 +3231,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3243,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[31]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3256,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{31}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RelayReport) GetRelayId() uint64 {
@@ -3179,7 +3290,7 @@ type RelayState struct {
 
 func (x *RelayState) Reset() {
 	*x = RelayState{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3302,7 @@ func (x *RelayState) String() string {
 func (*RelayState) ProtoMessage() {}
 
 func (x *RelayState) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[32]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3315,7 @@ func (x *RelayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayState.ProtoReflect.Descriptor instead.
 func (*RelayState) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{32}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RelayState) GetIsLinked() bool {
@@ -3225,7 +3336,7 @@ type UpdateResult struct {
 
 func (x *UpdateResult) Reset() {
 	*x = UpdateResult{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3348,7 @@ func (x *UpdateResult) String() string {
 func (*UpdateResult) ProtoMessage() {}
 
 func (x *UpdateResult) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[33]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3361,7 @@ func (x *UpdateResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResult.ProtoReflect.Descriptor instead.
 func (*UpdateResult) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{33}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UpdateResult) GetState() *State {
@@ -3278,7 +3389,7 @@ type SequencerStatus_Version struct {
 
 func (x *SequencerStatus_Version) Reset() {
 	*x = SequencerStatus_Version{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[34]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3401,7 @@ func (x *SequencerStatus_Version) String() string {
 func (*SequencerStatus_Version) ProtoMessage() {}
 
 func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[34]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3303,7 +3414,7 @@ func (x *SequencerStatus_Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus_Version.ProtoReflect.Descriptor instead.
 func (*SequencerStatus_Version) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{29, 0}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *SequencerStatus_Version) GetBuild() string {
@@ -3338,7 +3449,7 @@ type SequencerStatus_HotKey struct {
 
 func (x *SequencerStatus_HotKey) Reset() {
 	*x = SequencerStatus_HotKey{}
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[35]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3461,7 @@ func (x *SequencerStatus_HotKey) String() string {
 func (*SequencerStatus_HotKey) ProtoMessage() {}
 
 func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[35]
+	mi := &file_seqkv_wire_v1_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3474,7 @@ func (x *SequencerStatus_HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerStatus_HotKey.ProtoReflect.Descriptor instead.
 func (*SequencerStatus_HotKey) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{29, 1}
+	return file_seqkv_wire_v1_wire_proto_rawDescGZIP(), []int{30, 1}
 }
 
 func (x *SequencerStatus_HotKey) GetKey() []byte {
@@ -3582,7 +3693,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x19\n" +
 	"\bis_early\x18\x03 \x01(\bR\aisEarly\x12*\n" +
-	"\x05guard\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\"\xf9\x01\n" +
+	"\x05guard\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\"\xd5\x02\n" +
 	"\x05Chunk\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x18\n" +
@@ -3591,7 +3702,18 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x05guard\x18\x05 \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\x122\n" +
 	"\tcommitted\x18\n" +
 	" \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\x12,\n" +
-	"\x06joined\x18\v \x01(\v2\x14.seqkv.wire.v1.ChunkR\x06joined\"6\n" +
+	"\x06joined\x18\v \x01(\v2\x14.seqkv.wire.v1.ChunkR\x06joined\x123\n" +
+	"\x06shards\x18\f \x03(\v2\x1b.seqkv.wire.v1.ShardChangesR\x06shards\x12%\n" +
+	"\x0eshould_forward\x18\r \x01(\bR\rshouldForward\"\xd2\x01\n" +
+	"\fShardChanges\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1d\n" +
+	"\n" +
+	"slot_start\x18\x03 \x01(\x04R\tslotStart\x12\x19\n" +
+	"\bslot_end\x18\x04 \x01(\x04R\aslotEnd\x12%\n" +
+	"\x0efirst_sequence\x18\x05 \x01(\x04R\rfirstSequence\x12\x14\n" +
+	"\x05items\x18\x06 \x01(\fR\x05items\x12#\n" +
+	"\ris_compressed\x18\a \x01(\bR\fisCompressed\"6\n" +
 	"\rFollowRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\xac\x03\n" +
 	"\vReadRequest\x12\x12\n" +
@@ -3712,7 +3834,7 @@ func file_seqkv_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(Candidate_Placement)(0),        // 0: seqkv.wire.v1.Candidate.Placement
 	(Update_Kind)(0),                // 1: seqkv.wire.v1.Update.Kind
@@ -3739,22 +3861,23 @@ var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(*SnapshotResult)(nil),          // 22: seqkv.wire.v1.SnapshotResult
 	(*DrainRequest)(nil),            // 23: seqkv.wire.v1.DrainRequest
 	(*Chunk)(nil),                   // 24: seqkv.wire.v1.Chunk
-	(*FollowRequest)(nil),           // 25: seqkv.wire.v1.FollowRequest
-	(*ReadRequest)(nil),             // 26: seqkv.wire.v1.ReadRequest
-	(*ScanRange)(nil),               // 27: seqkv.wire.v1.ScanRange
-	(*ExpiryScan)(nil),              // 28: seqkv.wire.v1.ExpiryScan
-	(*ReadResult)(nil),              // 29: seqkv.wire.v1.ReadResult
-	(*Member)(nil),                  // 30: seqkv.wire.v1.Member
-	(*StoreStatus)(nil),             // 31: seqkv.wire.v1.StoreStatus
-	(*SequencerStatus)(nil),         // 32: seqkv.wire.v1.SequencerStatus
-	(*Announcement)(nil),            // 33: seqkv.wire.v1.Announcement
-	(*RelayReport)(nil),             // 34: seqkv.wire.v1.RelayReport
-	(*RelayState)(nil),              // 35: seqkv.wire.v1.RelayState
-	(*UpdateResult)(nil),            // 36: seqkv.wire.v1.UpdateResult
-	(*SequencerStatus_Version)(nil), // 37: seqkv.wire.v1.SequencerStatus.Version
-	(*SequencerStatus_HotKey)(nil),  // 38: seqkv.wire.v1.SequencerStatus.HotKey
-	(*BulkLoad)(nil),                // 39: seqkv.wire.v1.BulkLoad
-	(*v1.Top_Stage)(nil),            // 40: seqkv.v1.Top.Stage
+	(*ShardChanges)(nil),            // 25: seqkv.wire.v1.ShardChanges
+	(*FollowRequest)(nil),           // 26: seqkv.wire.v1.FollowRequest
+	(*ReadRequest)(nil),             // 27: seqkv.wire.v1.ReadRequest
+	(*ScanRange)(nil),               // 28: seqkv.wire.v1.ScanRange
+	(*ExpiryScan)(nil),              // 29: seqkv.wire.v1.ExpiryScan
+	(*ReadResult)(nil),              // 30: seqkv.wire.v1.ReadResult
+	(*Member)(nil),                  // 31: seqkv.wire.v1.Member
+	(*StoreStatus)(nil),             // 32: seqkv.wire.v1.StoreStatus
+	(*SequencerStatus)(nil),         // 33: seqkv.wire.v1.SequencerStatus
+	(*Announcement)(nil),            // 34: seqkv.wire.v1.Announcement
+	(*RelayReport)(nil),             // 35: seqkv.wire.v1.RelayReport
+	(*RelayState)(nil),              // 36: seqkv.wire.v1.RelayState
+	(*UpdateResult)(nil),            // 37: seqkv.wire.v1.UpdateResult
+	(*SequencerStatus_Version)(nil), // 38: seqkv.wire.v1.SequencerStatus.Version
+	(*SequencerStatus_HotKey)(nil),  // 39: seqkv.wire.v1.SequencerStatus.HotKey
+	(*BulkLoad)(nil),                // 40: seqkv.wire.v1.BulkLoad
+	(*v1.Top_Stage)(nil),            // 41: seqkv.v1.Top.Stage
 }
 var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	4,  // 0: seqkv.wire.v1.Hello.confirmed_record:type_name -> seqkv.wire.v1.ConfirmedRecord
@@ -3765,11 +3888,11 @@ var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	16, // 5: seqkv.wire.v1.State.committed_records:type_name -> seqkv.wire.v1.Guard
 	10, // 6: seqkv.wire.v1.State.commit_clock:type_name -> seqkv.wire.v1.CommitClock
 	9,  // 7: seqkv.wire.v1.State.recovery:type_name -> seqkv.wire.v1.Recovery
-	39, // 8: seqkv.wire.v1.State.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
+	40, // 8: seqkv.wire.v1.State.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
 	9,  // 9: seqkv.wire.v1.Recovery.previous:type_name -> seqkv.wire.v1.Recovery
 	1,  // 10: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
 	6,  // 11: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
-	39, // 12: seqkv.wire.v1.Update.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
+	40, // 12: seqkv.wire.v1.Update.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
 	8,  // 13: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
 	4,  // 14: seqkv.wire.v1.View.confirmed_record:type_name -> seqkv.wire.v1.ConfirmedRecord
 	16, // 15: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
@@ -3778,7 +3901,7 @@ var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	16, // 18: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
 	15, // 19: seqkv.wire.v1.Batch.add_expiries:type_name -> seqkv.wire.v1.AddExpiry
 	10, // 20: seqkv.wire.v1.Batch.commit_clock:type_name -> seqkv.wire.v1.CommitClock
-	39, // 21: seqkv.wire.v1.Batch.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
+	40, // 21: seqkv.wire.v1.Batch.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
 	17, // 22: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
 	19, // 23: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
 	2,  // 24: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
@@ -3786,26 +3909,27 @@ var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	16, // 26: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
 	16, // 27: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
 	24, // 28: seqkv.wire.v1.Chunk.joined:type_name -> seqkv.wire.v1.Chunk
-	27, // 29: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
-	28, // 30: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
-	5,  // 31: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
-	17, // 32: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
-	8,  // 33: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
-	30, // 34: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
-	32, // 35: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
-	37, // 36: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	38, // 37: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	40, // 38: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
-	32, // 39: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
-	37, // 40: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	38, // 41: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	8,  // 42: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
-	5,  // 43: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	25, // 29: seqkv.wire.v1.Chunk.shards:type_name -> seqkv.wire.v1.ShardChanges
+	28, // 30: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
+	29, // 31: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
+	5,  // 32: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
+	17, // 33: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
+	8,  // 34: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
+	31, // 35: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
+	33, // 36: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
+	38, // 37: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	39, // 38: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	41, // 39: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
+	33, // 40: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
+	38, // 41: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	39, // 42: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	8,  // 43: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
+	5,  // 44: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_wire_proto_init() }
@@ -3814,14 +3938,14 @@ func file_seqkv_wire_v1_wire_proto_init() {
 		return
 	}
 	file_seqkv_wire_v1_bulk_proto_init()
-	file_seqkv_wire_v1_wire_proto_msgTypes[23].OneofWrappers = []any{}
+	file_seqkv_wire_v1_wire_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_wire_v1_wire_proto_rawDesc), len(file_seqkv_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

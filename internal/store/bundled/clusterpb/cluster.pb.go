@@ -88,6 +88,9 @@ const (
 	StreamRequest_KIND_SUMMARIES StreamRequest_Kind = 2
 	// Queue entries reduced to what the extents need. An entry that they do not need is empty.
 	StreamRequest_KIND_ENTRIES StreamRequest_Kind = 3
+	// Chunk.shards of the chunks that the store has received from the log. Each element of Chunk.entries is the last
+	// version of a batch, or empty if shards lacks that batch. It has no heartbeats, and needs cluster version 6.
+	StreamRequest_KIND_FORWARDED StreamRequest_Kind = 4
 )
 
 // Enum value maps for StreamRequest_Kind.
@@ -97,12 +100,14 @@ var (
 		1: "KIND_BATCHES",
 		2: "KIND_SUMMARIES",
 		3: "KIND_ENTRIES",
+		4: "KIND_FORWARDED",
 	}
 	StreamRequest_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
 		"KIND_BATCHES":     1,
 		"KIND_SUMMARIES":   2,
 		"KIND_ENTRIES":     3,
+		"KIND_FORWARDED":   4,
 	}
 )
 
@@ -2779,7 +2784,9 @@ type StreamRequest struct {
 	// Least time in microseconds between two chunks that are not full.
 	Interval int64 `protobuf:"varint,5,opt,name=interval,proto3" json:"interval,omitempty"`
 	// With KIND_BATCHES: chunks may have Chunk.joined, and batches may wait for a tick. A store may ignore it.
-	IsJoined      bool `protobuf:"varint,6,opt,name=is_joined,json=isJoined,proto3" json:"is_joined,omitempty"`
+	IsJoined bool `protobuf:"varint,6,opt,name=is_joined,json=isJoined,proto3" json:"is_joined,omitempty"`
+	// With is_joined: chunks may have Chunk.shards. A store of protocol version 5 ignores it.
+	AcceptsShards bool `protobuf:"varint,7,opt,name=accepts_shards,json=acceptsShards,proto3" json:"accepts_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2852,6 +2859,13 @@ func (x *StreamRequest) GetInterval() int64 {
 func (x *StreamRequest) GetIsJoined() bool {
 	if x != nil {
 		return x.IsJoined
+	}
+	return false
+}
+
+func (x *StreamRequest) GetAcceptsShards() bool {
+	if x != nil {
+		return x.AcceptsShards
 	}
 	return false
 }
@@ -3590,19 +3604,21 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"next_start\x18\x02 \x01(\fR\tnextStart\"C\n" +
 	"\fShardResults\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.seqkv.wire.v1.ReadResultR\aresults\"\xc0\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.seqkv.wire.v1.ReadResultR\aresults\"\xfb\x02\n" +
 	"\rStreamRequest\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.seqkv.cluster.v1.StreamRequest.KindR\x04kind\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x04R\x05start\x122\n" +
 	"\aextents\x18\x04 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\x12\x1a\n" +
 	"\binterval\x18\x05 \x01(\x03R\binterval\x12\x1b\n" +
-	"\tis_joined\x18\x06 \x01(\bR\bisJoined\"T\n" +
+	"\tis_joined\x18\x06 \x01(\bR\bisJoined\x12%\n" +
+	"\x0eaccepts_shards\x18\a \x01(\bR\racceptsShards\"h\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_BATCHES\x10\x01\x12\x12\n" +
 	"\x0eKIND_SUMMARIES\x10\x02\x12\x10\n" +
-	"\fKIND_ENTRIES\x10\x03\"\xf1\x03\n" +
+	"\fKIND_ENTRIES\x10\x03\x12\x12\n" +
+	"\x0eKIND_FORWARDED\x10\x04\"\xf1\x03\n" +
 	"\rExportRequest\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.seqkv.cluster.v1.ExportRequest.KindR\x04kind\x120\n" +
 	"\x06extent\x18\x02 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1a\n" +

@@ -933,6 +933,7 @@ func (m *StreamRequest) CloneVT() *StreamRequest {
 	r.Start = m.Start
 	r.Interval = m.Interval
 	r.IsJoined = m.IsJoined
+	r.AcceptsShards = m.AcceptsShards
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*Extent, len(rhs))
 		for k, v := range rhs {
@@ -2517,6 +2518,9 @@ func (this *StreamRequest) EqualVT(that *StreamRequest) bool {
 		return false
 	}
 	if this.IsJoined != that.IsJoined {
+		return false
+	}
+	if this.AcceptsShards != that.AcceptsShards {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5378,6 +5382,16 @@ func (m *StreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsShards {
+		i--
+		if m.AcceptsShards {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsJoined {
 		i--
 		if m.IsJoined {
@@ -6910,6 +6924,9 @@ func (m *StreamRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Interval))
 	}
 	if m.IsJoined {
+		n += 2
+	}
+	if m.AcceptsShards {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -13252,6 +13269,26 @@ func (m *StreamRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsJoined = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20545,6 +20582,26 @@ func (m *StreamRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsJoined = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
