@@ -61,7 +61,7 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 		}
 		config.Endpoint, config.Address, config.FS, config.WallClock = settings.endpoint, settings.address,
 			app.FS, app.WallClock
-		config.FeedRetention = settings.feedRetention
+		config.FeedRetention, config.OwnsProcess = settings.feedRetention, app.ownsProcess
 		config.MemoryBytes, config.LeaseDuration, config.OutcomeRetention = settings.memoryBytes,
 			settings.leaseDuration, settings.outcomeRetention
 		settings.limitHeap(config.GetOffHeapBytes())

@@ -16,8 +16,28 @@ const obstacleRoleIsCause = "the role has returned from a holder that was slow t
 type Candidate struct {
 	Name  string
 	Delay time.Duration
+	// CPUShare is a result of CPUShareMeter.GetShare, or zero if it is unknown.
+	CPUShare uint32
 	// Obstacle, if not empty, says why the role cannot move to this process, or for the holder why it cannot leave.
 	Obstacle string
+}
+
+// isSlowerThan reports whether c has a clearly longer delay than other, or less than shareRatio times its CPU share.
+// Neither counts if other is clearly worse in the other respect.
+func (c Candidate) isSlowerThan(other Candidate, shareRatio float64) bool {
+	return (IsSlower(c.Delay, other.Delay) || hasLessCPU(c.CPUShare, other.CPUShare, shareRatio)) &&
+		!IsSlower(other.Delay, c.Delay) && !hasLessCPU(other.CPUShare, c.CPUShare, throttledRatio)
+}
+
+// IsDisadvantagedAgainst reports whether a Handover could move a role from c to other.
+func (c Candidate) IsDisadvantagedAgainst(other Candidate) bool {
+	return c.isSlowerThan(other, disadvantagedRatio)
+}
+
+// isFasterThan orders the candidates for a role. Small differences of the CPU share are noise.
+func (c Candidate) isFasterThan(other Candidate) bool {
+	return c.Delay < other.Delay && !hasLessCPU(c.CPUShare, other.CPUShare, disadvantagedRatio) ||
+		other.IsDisadvantagedAgainst(c)
 }
 
 // Decision is the result of Handover.Decide. The zero value keeps the role, and has nothing to report.
@@ -49,15 +69,15 @@ type Handover struct {
 	reportedObstacle string
 }
 
-// ObserveHolder records the delay of the process that has the role, and that of this one.
-func (h *Handover) ObserveHolder(now time.Time, holderDelay, localDelay time.Duration) {
+// ObserveHolder records the condition of the process that has the role, and that of this one.
+func (h *Handover) ObserveHolder(now time.Time, holder, local Candidate) {
 	h.lastUpdate = now
 	h.resetSlowness()
-	if IsSlower(holderDelay, localDelay) {
+	if holder.IsDisadvantagedAgainst(local) {
 		h.predecessorTime = now
 	}
 	h.isFaultConfirmed = now.Sub(h.decisionTime) > sampleWindow &&
-		(h.isFaultConfirmed || IsSlower(localDelay, holderDelay))
+		(h.isFaultConfirmed || local.IsDisadvantagedAgainst(holder))
 }
 
 func (h *Handover) resetSlowness() {
@@ -75,11 +95,20 @@ func (h *Handover) isRoleTheCause(now time.Time) bool {
 	return h.Backoff.IsActive(now) && !h.isFaultConfirmed && h.HasSlowPredecessor(now)
 }
 
+// getShareRatio returns the ratio of CPU shares below which this holder is slow. Which machines are disadvantaged changes
+// within minutes, so that starts no move after a recent one, for a time that doubles with each return of the role.
+func (h *Handover) getShareRatio(now time.Time) float64 {
+	if h.Backoff.IsActive(now) || h.HasSlowPredecessor(now) {
+		return throttledRatio
+	}
+	return disadvantagedRatio
+}
+
 // Decide compares holder, which is this process, with the other candidates. It names a successor in each call
 // until the role has moved, so the caller may fail and try again.
 func (h *Handover) Decide(now time.Time, holder Candidate, candidates []Candidate) Decision {
 	elapsed := h.measureElapsed(now)
-	best, isSlow := selectFasterCandidate(holder.Delay, candidates)
+	best, isSlow := selectFasterCandidate(holder, candidates, h.getShareRatio(now))
 	if !isSlow {
 		if h.slowDuration -= elapsed; h.slowDuration <= 0 {
 			h.resetSlowness()
@@ -111,15 +140,15 @@ func (h *Handover) Decide(now time.Time, holder Candidate, candidates []Candidat
 	return Decision{Reason: describeDelays(holder, best) + ", but " + obstacle}
 }
 
-// selectFasterCandidate returns the fastest of the candidates than which holderDelay is slower. It prefers those
+// selectFasterCandidate returns the fastest of the candidates than which holder is slower. It prefers those
 // without an obstacle.
-func selectFasterCandidate(holderDelay time.Duration, candidates []Candidate) (best Candidate, isFound bool) {
+func selectFasterCandidate(holder Candidate, candidates []Candidate, shareRatio float64) (best Candidate, isFound bool) {
 	for _, candidate := range candidates {
-		isBetter := candidate.Delay < best.Delay
+		isBetter := candidate.isFasterThan(best)
 		if isEligible := candidate.Obstacle == ""; isEligible != (best.Obstacle == "") {
 			isBetter = isEligible
 		}
-		if IsSlower(holderDelay, candidate.Delay) && (!isFound || isBetter) {
+		if holder.isSlowerThan(candidate, shareRatio) && (!isFound || isBetter) {
 			best, isFound = candidate, true
 		}
 	}
@@ -127,6 +156,10 @@ func selectFasterCandidate(holderDelay time.Duration, candidates []Candidate) (b
 }
 
 func describeDelays(holder, other Candidate) string {
+	if !IsSlower(holder.Delay, other.Delay) {
+		return fmt.Sprintf("the CPU share of %s is %d%%, and that of %s is %d%%",
+			holder.Name, holder.CPUShare, other.Name, other.CPUShare)
+	}
 	return fmt.Sprintf("the delay of %s is %s, and that of %s is %s",
 		holder.Name, holder.Delay.Round(time.Microsecond), other.Name, other.Delay.Round(time.Microsecond))
 }

@@ -41,7 +41,7 @@ func TestHandoverSelectsSuccessorOrReportsObstacleOnce(t *testing.T) {
 			[]Decision{{"", "the delay of slow is 50ms, and that of unready is 200µs, but it is not ready"}},
 		},
 		"obstacle of the holder": {
-			Candidate{"slow", slowDelay, "it is busy"}, []Candidate{fast},
+			Candidate{Name: "slow", Delay: slowDelay, Obstacle: "it is busy"}, []Candidate{fast},
 			[]Decision{{"", "the delay of slow is 50ms, and that of fast is 1ms, but it is busy"}},
 		},
 	} {
@@ -53,7 +53,7 @@ func TestHandoverSelectsSuccessorOrReportsObstacleOnce(t *testing.T) {
 func TestHandoverNeedsLastingDelay(t *testing.T) {
 	h, now := &Handover{}, time.Now()
 	slow, fast := Candidate{Name: "slow", Delay: slowDelay}, Candidate{Name: "fast", Delay: fastDelay}
-	h.ObserveHolder(now, 0, 0)
+	h.ObserveHolder(now, Candidate{}, Candidate{})
 	for range 10 {
 		require.Empty(t, decideFor(h, &now, handoverDelay-tickInterval, slow, fast))
 		require.Empty(t, decideFor(h, &now, handoverDelay, fast, fast))

@@ -1,6 +1,9 @@
 package health
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// MaxPenalty is the highest result of Penalty.Update, at which a store gets no nodes.
@@ -23,6 +26,8 @@ const (
 type Store struct {
 	Name  string
 	Delay time.Duration
+	// CPUShare is that of a Candidate.
+	CPUShare uint32
 	// Lag is the age of the oldest batch that storage has not applied, and ReadLatency the mean duration of its
 	// reads. Either alone can hide a slow store: reads are fast again once they go to other copies, and a slow
 	// disk causes no lag. Both count only if ServesReads.
@@ -46,7 +51,7 @@ type Penalty struct {
 // while a delay exceeds the cluster's by more than is tolerated, and falls while it is within half of that.
 func (p *Penalty) Update(now time.Time, stores []Store) uint32 {
 	elapsed := p.measureElapsed(now)
-	switch excess := max(getDelayExcess(stores), p.measureReadExcess(elapsed, stores)); {
+	switch excess := max(getDelayExcess(stores), getCPUShareExcess(stores), p.measureReadExcess(elapsed, stores)); {
 	case excess > 1:
 		p.share = min(p.share+min(excess-1, 1)*elapsed.Seconds()/penaltyRiseTime.Seconds(), 1)
 	case excess < 0.5:
@@ -63,6 +68,21 @@ func getDelayExcess(stores []Store) float64 {
 	}
 	cluster := GetLowerMedian(delays)
 	return float64(stores[0].Delay-cluster) / float64(cluster/4+DelayTolerance)
+}
+
+// getCPUShareExcess is getDelayExcess for the CPU share. It is 1 at throttledRatio times the cluster's.
+func getCPUShareExcess(stores []Store) float64 {
+	var shares []uint32
+	for _, store := range stores {
+		if store.CPUShare > 0 {
+			shares = append(shares, store.CPUShare)
+		}
+	}
+	if stores[0].CPUShare == 0 {
+		return 0
+	}
+	slices.Sort(shares)
+	return (float64(shares[len(shares)/2])/float64(stores[0].CPUShare) - 1) / (1/throttledRatio - 1)
 }
 
 // measureReadExcess is getDelayExcess for the read delay.

@@ -22,3 +22,22 @@ func (m *ForeignCPUMeter) TakeSample() (busyCores float64) {
 	m.lastTime, m.lastCPUTime = now, cpuTime
 	return busyCores
 }
+
+// getForeignCPUTime returns a counter of the time that other processes have used on the CPUs of this one.
+func getForeignCPUTime() (_ time.Duration, isSupported bool) {
+	busyTime, _, isSupported := readMachineCPUTimes()
+	return busyTime - ReadProcessCPUTime(), isSupported
+}
+
+// ReadProcessCPUTime returns the CPU time of this process, or zero where the system does not tell.
+func ReadProcessCPUTime() time.Duration {
+	cpuTime, _ := getCPUTime()
+	return cpuTime
+}
+
+// ReadMachineCPUTimes returns counters of the time in which the CPUs of this process have run any work, and in which
+// the hypervisor has withheld them. Both are zero where the system does not tell.
+func ReadMachineCPUTimes() (busyTime, stealTime time.Duration) {
+	busyTime, stealTime, _ = readMachineCPUTimes()
+	return busyTime, stealTime
+}

@@ -7,20 +7,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// getForeignCPUTime returns a counter of the time that other processes have used on the CPUs of this one.
-func getForeignCPUTime() (_ time.Duration, isSupported bool) {
+func readMachineCPUTimes() (busyTime, stealTime time.Duration, isSupported bool) {
 	var allowed unix.CPUSet
 	fs, err := procfs.NewDefaultFS()
 	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
-		return 0, false
+		return 0, 0, false
 	}
 	stat, err := fs.Stat()
-	var busySeconds float64
+	var busySeconds, stealSeconds float64
 	for index, cpu := range stat.CPU {
 		if allowed.IsSet(int(index)) {
 			busySeconds += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
+			stealSeconds += cpu.Steal
 		}
 	}
-	ownTime, isSupported := getCPUTime()
-	return time.Duration(busySeconds*float64(time.Second)) - ownTime, isSupported && err == nil
+	return time.Duration(busySeconds * float64(time.Second)), time.Duration(stealSeconds * float64(time.Second)), err == nil
 }

@@ -4,18 +4,21 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/simulation/network"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/test/faultplan"
 )
 
 const (
 	// slowMachineDelay is added to each direction, and a role must leave that machine within roleMoveTimeout.
-	slowMachineDelay = 25 * time.Millisecond
-	roleMoveTimeout  = 5 * time.Second
+	slowMachineDelay                  = 25 * time.Millisecond
+	roleMoveTimeout                   = 5 * time.Second
+	throttledDuration, throttlePeriod = 70 * time.Millisecond, 100 * time.Millisecond
 	// slowStorageDelay causes less lag than reads avoid by themselves.
 	slowStorageDelay = 40 * time.Millisecond
 	// slowLeaderCount is the number of store leaders in a row that must each be replaced.
@@ -32,8 +35,11 @@ const (
 
 var slowFaults = []Fault{
 	newSlowRoleFault("slow-store-leader", "store leader", slowLeaderCount, faultplan.StoreLeader,
-		(*seqkv.ClusterStatus).GetStoreLeader),
-	newSlowRoleFault("slow-sequencer", "sequencer", 1, faultplan.Sequencer, (*seqkv.ClusterStatus).GetSequencer),
+		(*seqkv.ClusterStatus).GetStoreLeader, (*Cluster).delayMachine),
+	newSlowRoleFault("throttle-store-leader", "store leader", slowLeaderCount, faultplan.StoreLeader,
+		(*seqkv.ClusterStatus).GetStoreLeader, (*Cluster).throttleMachine),
+	newSlowRoleFault("slow-sequencer", "sequencer", 1, faultplan.Sequencer, (*seqkv.ClusterStatus).GetSequencer,
+		(*Cluster).delayMachine),
 	newHarmlessFault("slow-network", faultplan.WholeCluster, delayAllLinks),
 	newHarmlessFault("stall-network", faultplan.WholeCluster, stallAllLinksRepeatedly),
 	newHarmlessFault("queue-at-store-leader", faultplan.StoreLeader, queueAtMachine),
@@ -87,17 +93,33 @@ func (c *Cluster) delayMachine(target *Machine) (heal func()) {
 	})
 }
 
-// newSlowRoleFault delays the machine that has a role. As the first fault, it does so holderCount times in a row,
+// throttleMachine suspends target for throttledDuration of every throttlePeriod, as a CPU quota does.
+func (c *Cluster) throttleMachine(target *Machine) (heal func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var throttler sync.WaitGroup
+	throttler.Go(func() {
+		for wakeup.Sleep(ctx, throttlePeriod-throttledDuration) {
+			c.pauseFor(target, throttledDuration)
+		}
+	})
+	return func() {
+		cancel()
+		throttler.Wait()
+	}
+}
+
+// newSlowRoleFault slows the machine that has a role. As the first fault, it does so holderCount times in a row,
 // and requires the role to move each time.
 func newSlowRoleFault(
 	name, roleName string, holderCount int, role faultplan.Target, getHolder func(*seqkv.ClusterStatus) string,
+	slowMachine func(*Cluster, *Machine) (heal func()),
 ) Fault {
 	return Fault{Name: name, Target: role, IsExclusive: true, Inject: func(c *Cluster, _ *Machine) func() {
 		status := c.getSettledRoles(name)
 		for count := 1; ; count++ {
 			target, holder := c.pickTarget(role, status), getHolder(status)
 			c.trace.Logf("%s is slow", target.name)
-			heal := c.delayMachine(target)
+			heal := slowMachine(c, target)
 			time.Sleep(roleMoveTimeout)
 			if !c.isFirstFault(name) {
 				return heal

@@ -50,7 +50,8 @@ func (m *Machine) isStandbySlower() bool {
 }
 
 func (m *Machine) observeHolderDelay() {
-	m.config.Handover.ObserveHolder(m.getInstant(), getJudgedDelay(m.state.Holder), m.updateMeter.GetDelay())
+	m.config.Handover.ObserveHolder(m.getInstant(), health.Candidate{Delay: getJudgedDelay(m.state.Holder)},
+		health.Candidate{Delay: m.updateMeter.GetDelay()})
 }
 
 // handOffIfSlow is called in each Step of PhaseHolding.

@@ -54,6 +54,7 @@ type Backend struct {
 	router     *router.Router
 	controller *admin.Controller
 	cpuMeter   flow.CPUMeter
+	cpuProbe   cpuShareProbe
 	// clientVersion is Report.ClientVersion.
 	clientVersion atomic.Uint64
 }
@@ -89,6 +90,7 @@ func Open(config Config) (*Backend, error) {
 	config.Endpoint.HandleNodes(transport.RelayServiceName, b.serveConnection)
 	b.tasks.Go(b.runMonitor)
 	b.tasks.Go(b.runPlacement)
+	b.tasks.Go(func() { b.cpuProbe.run(b.ctx, b.replicas, config.OwnsProcess) })
 	b.tasks.Go(func() { b.indexer.Run(b.ctx) })
 	b.tasks.Go(func() { b.replicas.RunTruncation(b.ctx, &b.retention) })
 	b.tasks.Go(func() { b.controller.Run(b.ctx) })

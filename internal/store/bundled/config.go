@@ -46,6 +46,8 @@ type Config struct {
 	// FS and WallClock default to the operating system's.
 	FS        vfs.FS
 	WallClock func() time.Time
+	// OwnsProcess says that the CPU counters of the process and of its machine describe this store.
+	OwnsProcess bool
 	// MemoryBytes is the budget of the whole process.
 	MemoryBytes int64
 

@@ -56,6 +56,7 @@ func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *cluste
 		Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
 		HasFeed: b.retention.HasFeed(), Zone: b.config.Zone, CpuDelay: b.cpuMeter.GetDelay().Microseconds(),
 		EnqueuedBytes: b.enqueuer.GetEnqueuedBytes(), ClientVersion: b.clientVersion.Load(),
+		CpuShare: b.cpuProbe.share.Load(),
 	}
 	logProblem := cmp.Or(b.replicas.AddToReport(report, layout, now), b.describeMissingFiles(layout))
 	b.router.AddToReport(report, now)

@@ -154,7 +154,7 @@ func (t *Tracker) AddLatencyToReport(report *clusterpb.Report, now time.Time) {
 }
 
 func (v *View) describeStore(report *clusterpb.Report) health.Store {
-	store := health.Store{Name: report.Name, Delay: GetDelay(report)}
+	store := health.Store{Name: report.Name, Delay: GetDelay(report), CPUShare: report.CpuShare}
 	if report.Lag != LagReplaying && !v.plan.getProcess(report.Name).GetIsLogOnly() {
 		store.ServesReads, store.Lag = true, time.Duration(report.Lag)*time.Microsecond
 		store.ReadLatency = time.Duration(report.ReadLatency) * time.Microsecond

@@ -29,10 +29,16 @@ func newLeaderPolicy(partition uint32, now time.Time) *leaderPolicy {
 	return &leaderPolicy{partition: partition, returnTime: now.Add(leaderReturnDelay)}
 }
 
+// describeHolder accepts a nil report.
+func describeHolder(report *clusterpb.Report) health.Candidate {
+	return health.Candidate{Name: report.GetName(), Delay: membership.GetDelay(report), CPUShare: report.GetCpuShare()}
+}
+
 // describeCandidate accepts a nil report, which has no delay. A successor must be faster in most of its round
 // trips than the leader is in its best.
 func describeCandidate(report *clusterpb.Report) health.Candidate {
-	candidate := health.Candidate{Name: report.GetName(), Delay: membership.GetMedianDelay(report)}
+	candidate := describeHolder(report)
+	candidate.Delay = membership.GetMedianDelay(report)
 	switch {
 	case !membership.IsReady(report):
 		candidate.Obstacle = "that store is not ready"
@@ -46,12 +52,12 @@ func describeCandidate(report *clusterpb.Report) health.Candidate {
 // isSettled says that the group has the members of its placement.
 func (p *leaderPolicy) selectSuccessor(view *membership.View, isSettled bool, now time.Time) health.Decision {
 	leader := view.GetLeader(p.partition)
-	local := health.Candidate{Name: view.Local.Name, Delay: membership.GetDelay(view.Local)}
+	local := describeHolder(view.Local)
 	if !leader.IsLocal {
 		if p.isHandoverDue {
 			p.handover.Backoff.Start(now)
 		}
-		p.handover.ObserveHolder(now, membership.GetDelay(view.Reports[leader.Name]), local.Delay)
+		p.handover.ObserveHolder(now, describeHolder(view.Reports[leader.Name]), local)
 		p.wasLeader, p.isHandoverDue, p.returnTime = false, false, now.Add(leaderReturnDelay)
 		return health.Decision{}
 	}
@@ -87,7 +93,7 @@ func (p *leaderPolicy) selectSuccessor(view *membership.View, isSettled bool, no
 
 // selectFirstMember spreads the leaders of the queue partitions, which carry the most bytes, over the processes.
 func (p *leaderPolicy) selectFirstMember(local, first health.Candidate, now time.Time) health.Decision {
-	if first.Obstacle != "" || local.Obstacle != "" || health.IsSlower(first.Delay, local.Delay) {
+	if first.Obstacle != "" || local.Obstacle != "" || first.IsDisadvantagedAgainst(local) {
 		p.returnTime = now.Add(leaderReturnDelay)
 	}
 	if p.partition == 0 || first.Name == local.Name || now.Before(p.returnTime) || p.returnBackoff.IsActive(now) {

@@ -147,3 +147,53 @@ func TestBlockedMoveIsReportedAndResumes(t *testing.T) {
 	c.setDelay("b", fastDelay)
 	require.Equal(t, 1, c.runFor(membership.TickInterval, nil))
 }
+
+func (c *policyCluster) setCPUShares(shares ...uint32) {
+	for index, name := range policyMembers {
+		c.reports[name].CpuShare = shares[index]
+	}
+}
+
+func TestLeadershipFollowsCPUShare(t *testing.T) {
+	for name, test := range map[string]struct {
+		shares   []uint32
+		expected string
+	}{
+		"throttled":         {[]uint32{30, 70, 100}, "c"},
+		"disadvantaged":     {[]uint32{65, 88, 40}, "b"},
+		"all are throttled": {[]uint32{30, 35, 33}, "a"},
+		"small difference":  {[]uint32{85, 100, 100}, "a"},
+		"previous release":  {[]uint32{30, 0, 0}, "a"},
+	} {
+		c := newPolicyCluster(0)
+		c.setCPUShares(test.shares...)
+		c.runFor(3*time.Second, nil)
+		require.Equal(t, test.expected, c.leader, name)
+		require.Zero(t, c.runFor(time.Hour, nil), name)
+	}
+}
+
+func TestLeadershipDoesNotAlternateBetweenThrottledAndDelayedProcesses(t *testing.T) {
+	c := newPolicyCluster(0)
+	c.setDelay("b", slowDelay)
+	c.setDelay("c", slowDelay)
+	c.setCPUShares(30, 100, 100)
+	require.Zero(t, c.runFor(time.Minute, nil))
+	c.leader = "b"
+	require.Zero(t, c.runFor(time.Minute, nil))
+}
+
+// The best machine changes every 10 s, which without a backoff would cause 360 moves.
+func TestMovesBecomeRareIfTheBestCPUShareKeepsMoving(t *testing.T) {
+	c, transferCount := newPolicyCluster(0), 0
+	for round := range 360 {
+		c.setCPUShares(70, 70, 70)
+		c.reports[policyMembers[round%len(policyMembers)]].CpuShare = 100
+		transferCount += c.runFor(10*time.Second, nil)
+	}
+	require.LessOrEqual(t, transferCount, 30)
+
+	c.setCPUShares(100, 100, 100)
+	c.reports[c.leader].CpuShare = 30
+	require.Equal(t, 1, c.runFor(3*time.Second, nil), "a throttled leader must not wait for the backoff")
+}
