@@ -105,7 +105,7 @@ func (a *Arbiter) expireSlots(now time.Duration) (updates []*pb.Update) {
 // selectCandidate prefers the highest rank and then the latest registration: in a rolling
 // restart that node has been restarted already.
 func (a *Arbiter) selectCandidate(now time.Duration) *pb.Candidate {
-	if now < a.nextOffer {
+	if now < a.nextOffer || !store.IsPrimary(a.state) {
 		return nil
 	}
 	var selected *registration

@@ -44,6 +44,9 @@ type ChangeBatch struct {
 	EventOffset uint32 `protobuf:"varint,10,opt,name=event_offset,json=eventOffset,proto3" json:"event_offset,omitempty"`
 	// CommitClock.lag. Stores of protocol version 4 omit it.
 	ExpiryClockLag *int64 `protobuf:"varint,30,opt,name=expiry_clock_lag,json=expiryClockLag,proto3,oneof" json:"expiry_clock_lag,omitempty"`
+	// Those of the Batch. Stores of protocol version 5 omit them.
+	ExpiredThrough int64 `protobuf:"varint,31,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
+	MaxExpireTime  int64 `protobuf:"varint,32,opt,name=max_expire_time,json=maxExpireTime,proto3" json:"max_expire_time,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -151,6 +154,20 @@ func (x *ChangeBatch) GetEventOffset() uint32 {
 func (x *ChangeBatch) GetExpiryClockLag() int64 {
 	if x != nil && x.ExpiryClockLag != nil {
 		return *x.ExpiryClockLag
+	}
+	return 0
+}
+
+func (x *ChangeBatch) GetExpiredThrough() int64 {
+	if x != nil {
+		return x.ExpiredThrough
+	}
+	return 0
+}
+
+func (x *ChangeBatch) GetMaxExpireTime() int64 {
+	if x != nil {
+		return x.MaxExpireTime
 	}
 	return 0
 }
@@ -275,7 +292,7 @@ var File_seqkv_wire_v1_feed_proto protoreflect.FileDescriptor
 
 const file_seqkv_wire_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x18seqkv/wire/v1/feed.proto\x12\rseqkv.wire.v1\"\xf9\x02\n" +
+	"\x18seqkv/wire/v1/feed.proto\x12\rseqkv.wire.v1\"\xca\x03\n" +
 	"\vChangeBatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12#\n" +
 	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\x12!\n" +
@@ -289,7 +306,9 @@ const file_seqkv_wire_v1_feed_proto_rawDesc = "" +
 	"is_partial\x18\t \x01(\bR\tisPartial\x12!\n" +
 	"\fevent_offset\x18\n" +
 	" \x01(\rR\veventOffset\x12-\n" +
-	"\x10expiry_clock_lag\x18\x1e \x01(\x03H\x00R\x0eexpiryClockLag\x88\x01\x01B\x13\n" +
+	"\x10expiry_clock_lag\x18\x1e \x01(\x03H\x00R\x0eexpiryClockLag\x88\x01\x01\x12'\n" +
+	"\x0fexpired_through\x18\x1f \x01(\x03R\x0eexpiredThrough\x12&\n" +
+	"\x0fmax_expire_time\x18  \x01(\x03R\rmaxExpireTimeB\x13\n" +
 	"\x11_expiry_clock_lag\"s\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +

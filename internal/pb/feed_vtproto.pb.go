@@ -32,6 +32,8 @@ func (m *ChangeBatch) CloneVT() *ChangeBatch {
 	r.MaxIdTime = m.MaxIdTime
 	r.IsPartial = m.IsPartial
 	r.EventOffset = m.EventOffset
+	r.ExpiredThrough = m.ExpiredThrough
+	r.MaxExpireTime = m.MaxExpireTime
 	if rhs := m.Events; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -161,6 +163,12 @@ func (this *ChangeBatch) EqualVT(that *ChangeBatch) bool {
 	if p, q := this.ExpiryClockLag, that.ExpiryClockLag; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.ExpiredThrough != that.ExpiredThrough {
+		return false
+	}
+	if this.MaxExpireTime != that.MaxExpireTime {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -247,6 +255,20 @@ func (m *ChangeBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxExpireTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxExpireTime))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.ExpiredThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredThrough))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.ExpiryClockLag != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpiryClockLag))
@@ -460,6 +482,12 @@ func (m *ChangeBatch) SizeVT() (n int) {
 	}
 	if m.ExpiryClockLag != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ExpiryClockLag))
+	}
+	if m.ExpiredThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredThrough))
+	}
+	if m.MaxExpireTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxExpireTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -768,6 +796,44 @@ func (m *ChangeBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ExpiryClockLag = &v
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredThrough", wireType)
+			}
+			m.ExpiredThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiredThrough |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxExpireTime", wireType)
+			}
+			m.MaxExpireTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxExpireTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1283,6 +1349,44 @@ func (m *ChangeBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ExpiryClockLag = &v
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredThrough", wireType)
+			}
+			m.ExpiredThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiredThrough |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxExpireTime", wireType)
+			}
+			m.MaxExpireTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxExpireTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

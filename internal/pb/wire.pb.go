@@ -91,6 +91,7 @@ const (
 	Update_KIND_BEGIN_RESTORE Update_Kind = 6
 	Update_KIND_ADVANCE_CLOCK Update_Kind = 7
 	Update_KIND_BULK_LOAD     Update_Kind = 20
+	Update_KIND_REPLICATION   Update_Kind = 30
 )
 
 // Enum value maps for Update_Kind.
@@ -105,6 +106,7 @@ var (
 		6:  "KIND_BEGIN_RESTORE",
 		7:  "KIND_ADVANCE_CLOCK",
 		20: "KIND_BULK_LOAD",
+		30: "KIND_REPLICATION",
 	}
 	Update_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":   0,
@@ -116,6 +118,7 @@ var (
 		"KIND_BEGIN_RESTORE": 6,
 		"KIND_ADVANCE_CLOCK": 7,
 		"KIND_BULK_LOAD":     20,
+		"KIND_REPLICATION":   30,
 	}
 )
 
@@ -645,7 +648,9 @@ type State struct {
 	// The last forced recovery that can have lost commits.
 	Recovery *Recovery `protobuf:"bytes,40,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The last bulk load, which may have ended.
-	BulkLoad      *BulkLoad `protobuf:"bytes,60,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
+	BulkLoad *BulkLoad `protobuf:"bytes,60,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
+	// Absent unless the cluster has been part of a pair.
+	Replication   *Replication `protobuf:"bytes,70,opt,name=replication,proto3" json:"replication,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -809,6 +814,13 @@ func (x *State) GetRecovery() *Recovery {
 func (x *State) GetBulkLoad() *BulkLoad {
 	if x != nil {
 		return x.BulkLoad
+	}
+	return nil
+}
+
+func (x *State) GetReplication() *Replication {
+	if x != nil {
+		return x.Replication
 	}
 	return nil
 }
@@ -991,7 +1003,9 @@ type Update struct {
 	// KIND_RENEW: the new Slot.latency.
 	Latency int64 `protobuf:"varint,10,opt,name=latency,proto3" json:"latency,omitempty"`
 	// KIND_BULK_LOAD: the load and its requested_phase.
-	BulkLoad      *BulkLoad `protobuf:"bytes,60,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
+	BulkLoad *BulkLoad `protobuf:"bytes,60,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
+	// KIND_REPLICATION: the action.
+	Replication   *ReplicationUpdate `protobuf:"bytes,70,opt,name=replication,proto3" json:"replication,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1078,6 +1092,13 @@ func (x *Update) GetLatency() int64 {
 func (x *Update) GetBulkLoad() *BulkLoad {
 	if x != nil {
 		return x.BulkLoad
+	}
+	return nil
+}
+
+func (x *Update) GetReplication() *ReplicationUpdate {
+	if x != nil {
+		return x.Replication
 	}
 	return nil
 }
@@ -1339,7 +1360,9 @@ type Batch struct {
 	RecoverySnapshot []byte `protobuf:"bytes,40,opt,name=recovery_snapshot,json=recoverySnapshot,proto3" json:"recovery_snapshot,omitempty"`
 	// The load after it has entered its next phase. Such a batch has no entries. Unless it belongs to a restore, it has one
 	// version, which has no outcome.
-	BulkLoad      *BulkLoad `protobuf:"bytes,60,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
+	BulkLoad *BulkLoad `protobuf:"bytes,60,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
+	// Only in the batches of a standby cluster, which decide no entry.
+	Replicated    *ReplicatedChanges `protobuf:"bytes,70,opt,name=replicated,proto3" json:"replicated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1503,6 +1526,13 @@ func (x *Batch) GetRecoverySnapshot() []byte {
 func (x *Batch) GetBulkLoad() *BulkLoad {
 	if x != nil {
 		return x.BulkLoad
+	}
+	return nil
+}
+
+func (x *Batch) GetReplicated() *ReplicatedChanges {
+	if x != nil {
+		return x.Replicated
 	}
 	return nil
 }
@@ -1958,7 +1988,9 @@ type SnapshotRequest struct {
 	// A client sets none for KIND_CREATE.
 	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Between store processes: the last batch in the snapshot.
-	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// As in ReadRequest.
+	AcceptsLag    bool `protobuf:"varint,70,opt,name=accepts_lag,json=acceptsLag,proto3" json:"accepts_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2012,6 +2044,13 @@ func (x *SnapshotRequest) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *SnapshotRequest) GetAcceptsLag() bool {
+	if x != nil {
+		return x.AcceptsLag
+	}
+	return false
 }
 
 type SnapshotResult struct {
@@ -2417,7 +2456,9 @@ type ReadRequest struct {
 	IsMemoryOnly bool `protobuf:"varint,8,opt,name=is_memory_only,json=isMemoryOnly,proto3" json:"is_memory_only,omitempty"`
 	// If not zero, the milliseconds for which the node still waited when it sent the request. A store drops a read that
 	// has waited that long for its disk. A store may ignore it.
-	Timeout       uint32 `protobuf:"varint,9,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	Timeout uint32 `protobuf:"varint,9,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// A standby cluster may answer, although its snapshot lacks commits that its primary has acknowledged.
+	AcceptsLag    bool `protobuf:"varint,70,opt,name=accepts_lag,json=acceptsLag,proto3" json:"accepts_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2527,6 +2568,13 @@ func (x *ReadRequest) GetTimeout() uint32 {
 		return x.Timeout
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetAcceptsLag() bool {
+	if x != nil {
+		return x.AcceptsLag
+	}
+	return false
 }
 
 type ScanRange struct {
@@ -3502,7 +3550,7 @@ var File_seqkv_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18seqkv/wire/v1/wire.proto\x12\rseqkv.wire.v1\x1a\x11seqkv/v1/kv.proto\x1a\x18seqkv/wire/v1/bulk.proto\"\xbe\x02\n" +
+	"\x18seqkv/wire/v1/wire.proto\x12\rseqkv.wire.v1\x1a\x11seqkv/v1/kv.proto\x1a\x18seqkv/wire/v1/bulk.proto\x1a\x1fseqkv/wire/v1/replication.proto\"\xbe\x02\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -3541,7 +3589,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tcandidate\x18\x01 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x18\n" +
 	"\arenewal\x18\x02 \x01(\x04R\arenewal\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x18\n" +
-	"\alatency\x18\x04 \x01(\x03R\alatency\"\xfe\x05\n" +
+	"\alatency\x18\x04 \x01(\x03R\alatency\"\xbc\x06\n" +
 	"\x05State\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.seqkv.wire.v1.SlotR\x06holder\x12-\n" +
@@ -3562,7 +3610,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\fcommit_clock\x18  \x01(\v2\x1a.seqkv.wire.v1.CommitClockR\vcommitClock\x12.\n" +
 	"\x13clock_advance_count\x18! \x01(\x04R\x11clockAdvanceCount\x123\n" +
 	"\brecovery\x18( \x01(\v2\x17.seqkv.wire.v1.RecoveryR\brecovery\x124\n" +
-	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\"\x98\x01\n" +
+	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\x12<\n" +
+	"\vreplication\x18F \x01(\v2\x1a.seqkv.wire.v1.ReplicationR\vreplication\"\x98\x01\n" +
 	"\bRecovery\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -3574,7 +3623,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12\x16\n" +
 	"\x06uptime\x18\x04 \x01(\x03R\x06uptime\x12#\n" +
 	"\radvance_count\x18\x05 \x01(\x04R\fadvanceCount\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\xf0\x03\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\xca\x04\n" +
 	"\x06Update\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.seqkv.wire.v1.Update.KindR\x04kind\x126\n" +
 	"\tcandidate\x18\x02 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x14\n" +
@@ -3584,7 +3633,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12\x18\n" +
 	"\alatency\x18\n" +
 	" \x01(\x03R\alatency\x124\n" +
-	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\"\xbe\x01\n" +
+	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\x12B\n" +
+	"\vreplication\x18F \x01(\v2 .seqkv.wire.v1.ReplicationUpdateR\vreplication\"\xd4\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12KIND_CLAIM_STANDBY\x10\x01\x12\x10\n" +
@@ -3595,7 +3645,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\rKIND_FINALIZE\x10\x05\x12\x16\n" +
 	"\x12KIND_BEGIN_RESTORE\x10\x06\x12\x16\n" +
 	"\x12KIND_ADVANCE_CLOCK\x10\a\x12\x12\n" +
-	"\x0eKIND_BULK_LOAD\x10\x14\"\x99\x04\n" +
+	"\x0eKIND_BULK_LOAD\x10\x14\x12\x14\n" +
+	"\x10KIND_REPLICATION\x10\x1e\"\x99\x04\n" +
 	"\x04View\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x12'\n" +
 	"\x0fstore_addresses\x18\x02 \x03(\tR\x0estoreAddresses\x12)\n" +
@@ -3617,7 +3668,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x122\n" +
-	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\xf7\x05\n" +
+	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\xb9\x06\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -3639,7 +3690,10 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\vcommit_time\x18# \x01(\x03R\n" +
 	"commitTime\x12+\n" +
 	"\x11recovery_snapshot\x18( \x01(\fR\x10recoverySnapshot\x124\n" +
-	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoadJ\x04\b\f\x10\rR\fwrite_filter\"\\\n" +
+	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\x12@\n" +
+	"\n" +
+	"replicated\x18F \x01(\v2 .seqkv.wire.v1.ReplicatedChangesR\n" +
+	"replicatedJ\x04\b\f\x10\rR\fwrite_filter\"\\\n" +
 	"\tAddExpiry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +
@@ -3675,11 +3729,13 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\vPageRequest\x12!\n" +
 	"\fhas_outcomes\x18\x01 \x01(\bR\vhasOutcomes\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"\xc7\x01\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"\xe8\x01\n" +
 	"\x0fSnapshotRequest\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.seqkv.wire.v1.SnapshotRequest.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"O\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vaccepts_lag\x18F \x01(\bR\n" +
+	"acceptsLag\"O\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_CREATE\x10\x01\x12\x10\n" +
@@ -3715,7 +3771,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x05items\x18\x06 \x01(\fR\x05items\x12#\n" +
 	"\ris_compressed\x18\a \x01(\bR\fisCompressed\"6\n" +
 	"\rFollowRequest\x12%\n" +
-	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\xac\x03\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\xcd\x03\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12,\n" +
 	"\x04scan\x18\x02 \x01(\v2\x18.seqkv.wire.v1.ScanRangeR\x04scan\x12\x1f\n" +
@@ -3730,7 +3786,9 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\vexpiry_scan\x18\x1e \x01(\v2\x19.seqkv.wire.v1.ExpiryScanR\n" +
 	"expiryScan\x12$\n" +
 	"\x0eis_memory_only\x18\b \x01(\bR\fisMemoryOnly\x12\x18\n" +
-	"\atimeout\x18\t \x01(\rR\atimeoutB\n" +
+	"\atimeout\x18\t \x01(\rR\atimeout\x12\x1f\n" +
+	"\vaccepts_lag\x18F \x01(\bR\n" +
+	"acceptsLagB\n" +
 	"\n" +
 	"\b_versionB\x0f\n" +
 	"\r_min_sequence\"c\n" +
@@ -3877,7 +3935,10 @@ var file_seqkv_wire_v1_wire_proto_goTypes = []any{
 	(*SequencerStatus_Version)(nil), // 38: seqkv.wire.v1.SequencerStatus.Version
 	(*SequencerStatus_HotKey)(nil),  // 39: seqkv.wire.v1.SequencerStatus.HotKey
 	(*BulkLoad)(nil),                // 40: seqkv.wire.v1.BulkLoad
-	(*v1.Top_Stage)(nil),            // 41: seqkv.v1.Top.Stage
+	(*Replication)(nil),             // 41: seqkv.wire.v1.Replication
+	(*ReplicationUpdate)(nil),       // 42: seqkv.wire.v1.ReplicationUpdate
+	(*ReplicatedChanges)(nil),       // 43: seqkv.wire.v1.ReplicatedChanges
+	(*v1.Top_Stage)(nil),            // 44: seqkv.v1.Top.Stage
 }
 var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	4,  // 0: seqkv.wire.v1.Hello.confirmed_record:type_name -> seqkv.wire.v1.ConfirmedRecord
@@ -3889,47 +3950,50 @@ var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	10, // 6: seqkv.wire.v1.State.commit_clock:type_name -> seqkv.wire.v1.CommitClock
 	9,  // 7: seqkv.wire.v1.State.recovery:type_name -> seqkv.wire.v1.Recovery
 	40, // 8: seqkv.wire.v1.State.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
-	9,  // 9: seqkv.wire.v1.Recovery.previous:type_name -> seqkv.wire.v1.Recovery
-	1,  // 10: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
-	6,  // 11: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
-	40, // 12: seqkv.wire.v1.Update.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
-	8,  // 13: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
-	4,  // 14: seqkv.wire.v1.View.confirmed_record:type_name -> seqkv.wire.v1.ConfirmedRecord
-	16, // 15: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
-	13, // 16: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
-	18, // 17: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
-	16, // 18: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
-	15, // 19: seqkv.wire.v1.Batch.add_expiries:type_name -> seqkv.wire.v1.AddExpiry
-	10, // 20: seqkv.wire.v1.Batch.commit_clock:type_name -> seqkv.wire.v1.CommitClock
-	40, // 21: seqkv.wire.v1.Batch.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
-	17, // 22: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
-	19, // 23: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
-	2,  // 24: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
-	16, // 25: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
-	16, // 26: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
-	16, // 27: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
-	24, // 28: seqkv.wire.v1.Chunk.joined:type_name -> seqkv.wire.v1.Chunk
-	25, // 29: seqkv.wire.v1.Chunk.shards:type_name -> seqkv.wire.v1.ShardChanges
-	28, // 30: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
-	29, // 31: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
-	5,  // 32: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
-	17, // 33: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
-	8,  // 34: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
-	31, // 35: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
-	33, // 36: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
-	38, // 37: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	39, // 38: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	41, // 39: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
-	33, // 40: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
-	38, // 41: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	39, // 42: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	8,  // 43: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
-	5,  // 44: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	41, // 9: seqkv.wire.v1.State.replication:type_name -> seqkv.wire.v1.Replication
+	9,  // 10: seqkv.wire.v1.Recovery.previous:type_name -> seqkv.wire.v1.Recovery
+	1,  // 11: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
+	6,  // 12: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
+	40, // 13: seqkv.wire.v1.Update.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
+	42, // 14: seqkv.wire.v1.Update.replication:type_name -> seqkv.wire.v1.ReplicationUpdate
+	8,  // 15: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
+	4,  // 16: seqkv.wire.v1.View.confirmed_record:type_name -> seqkv.wire.v1.ConfirmedRecord
+	16, // 17: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
+	13, // 18: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
+	18, // 19: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
+	16, // 20: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
+	15, // 21: seqkv.wire.v1.Batch.add_expiries:type_name -> seqkv.wire.v1.AddExpiry
+	10, // 22: seqkv.wire.v1.Batch.commit_clock:type_name -> seqkv.wire.v1.CommitClock
+	40, // 23: seqkv.wire.v1.Batch.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
+	43, // 24: seqkv.wire.v1.Batch.replicated:type_name -> seqkv.wire.v1.ReplicatedChanges
+	17, // 25: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
+	19, // 26: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
+	2,  // 27: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
+	16, // 28: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
+	16, // 29: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
+	16, // 30: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
+	24, // 31: seqkv.wire.v1.Chunk.joined:type_name -> seqkv.wire.v1.Chunk
+	25, // 32: seqkv.wire.v1.Chunk.shards:type_name -> seqkv.wire.v1.ShardChanges
+	28, // 33: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
+	29, // 34: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
+	5,  // 35: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
+	17, // 36: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
+	8,  // 37: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
+	31, // 38: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
+	33, // 39: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
+	38, // 40: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	39, // 41: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	44, // 42: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
+	33, // 43: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
+	38, // 44: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	39, // 45: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	8,  // 46: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
+	5,  // 47: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_wire_proto_init() }
@@ -3938,6 +4002,7 @@ func file_seqkv_wire_v1_wire_proto_init() {
 		return
 	}
 	file_seqkv_wire_v1_bulk_proto_init()
+	file_seqkv_wire_v1_replication_proto_init()
 	file_seqkv_wire_v1_wire_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -100,6 +100,12 @@ func (s *session) authorizeUpdate(update *pb.Update) error {
 		return s.conn.AuthorizeAction("clock advance")
 	case pb.Update_KIND_BEGIN_RESTORE:
 		return s.conn.AuthorizeAction("restore")
+	case pb.Update_KIND_REPLICATION:
+		action := update.Replication.GetAction()
+		if action == pb.ReplicationUpdate_ACTION_READ || action == pb.ReplicationUpdate_ACTION_REPORT {
+			return s.conn.AuthorizeRoutineAction(action.String())
+		}
+		return s.conn.AuthorizeAction(action.String(), "peer_cluster_id", update.Replication.GetPeer().GetClusterId())
 	default:
 		return s.conn.AuthorizeAction(update.Kind.String())
 	}

@@ -73,6 +73,7 @@ type Changes struct {
 
 	decoder     txn.Decoder
 	transaction txn.Transaction
+	event       txn.Event
 	buffer      []byte
 	addExpiries AddExpiries
 }
@@ -99,7 +100,9 @@ func (c *Changes) Expand(batch *pb.Batch, entries []txn.Entry) error {
 		for _, record := range batch.Restore.Outcomes {
 			c.Outcomes = append(c.Outcomes, record)
 		}
-		return nil
+	}
+	if batch.Restore != nil || batch.Replicated != nil {
+		return c.appendReplicated()
 	}
 	results := txn.NewReader(batch.Results)
 	for _, key := range batch.ExpiredKeys {

@@ -115,6 +115,7 @@ func StreamChangeBatches(
 			Sequence: batch.Sequence, FirstVersion: batch.FirstVersion, LastVersion: batch.LastVersion,
 			Time: GetClusterTime(batch), ExpiryClockLag: new(batch.CommitClock.GetLag()),
 			Horizon: batch.Horizon, MaxIdTime: batch.MaxIdTime,
+			ExpiredThrough: batch.ExpiredThrough, MaxExpireTime: batch.MaxExpireTime,
 			Events: events, Outcomes: outcomes, EventOffset: offset,
 		})
 	})

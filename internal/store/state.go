@@ -31,6 +31,9 @@ func ApplyBatch(state *pb.State, batch *pb.Batch) (bool, error) {
 	if err := checkContinuity(state, batch); err != nil {
 		return false, err
 	}
+	if batch.Replicated != nil {
+		applyReplicated(state, batch)
+	}
 	state.Sequence, state.Version = batch.Sequence, batch.LastVersion
 	state.Horizon, state.MaxIdTime = max(state.Horizon, batch.Horizon), max(state.MaxIdTime, batch.MaxIdTime)
 	state.ExpiredThrough = max(state.ExpiredThrough, batch.ExpiredThrough)
@@ -70,8 +73,9 @@ func checkContinuity(state *pb.State, batch *pb.Batch) error {
 		return txn.ErrBatchGap.Withf("batch %d with versions %d to %d does not follow batch %d at version %d",
 			batch.Sequence, batch.FirstVersion, batch.LastVersion, state.Sequence, state.Version)
 	}
-	if (batch.Restore != nil) != state.Restoring {
-		return txn.ErrBatchGap.Withf("batch %d does not match restoring=%t", batch.Sequence, state.Restoring)
+	if !isExpectedKind(state, batch) {
+		return txn.ErrBatchGap.Withf("batch %d does not match restoring=%t and %s", batch.Sequence, state.Restoring,
+			state.Replication.GetRole())
 	}
 	var seenPartitions uint64
 	for _, span := range batch.Spans {
@@ -107,6 +111,7 @@ func GetRank(candidate *pb.Candidate) uint64 {
 //     the last batch of the restore.
 //   - ADVANCE_CLOCK makes the holder set the expiry clock to cluster time.
 //   - BULK_LOAD makes the holder move a bulk load to its next phase.
+//   - REPLICATION changes the role of the cluster in a pair. Only a primary has lease slots.
 func ApplyUpdate(state *pb.State, update *pb.Update) error {
 	origin := update.GetCandidate().GetOrigin()
 	renewed := &pb.Slot{
@@ -117,6 +122,9 @@ func ApplyUpdate(state *pb.State, update *pb.Update) error {
 		occupied = &state.Holder
 	} else if IsOccupiedBy(state.Standby, origin) {
 		occupied = &state.Standby
+	}
+	if !IsPrimary(state) && (update.Kind == pb.Update_KIND_CLAIM_STANDBY || update.Kind == pb.Update_KIND_ACQUIRE) {
+		return txn.ErrFenced.Withf("%v", NewStandbyError(state))
 	}
 	switch update.Kind {
 	case pb.Update_KIND_CLAIM_STANDBY:
@@ -146,7 +154,9 @@ func ApplyUpdate(state *pb.State, update *pb.Update) error {
 	case pb.Update_KIND_FINALIZE:
 		state.ClusterVersion = max(state.ClusterVersion, update.ClusterVersion)
 	case pb.Update_KIND_BEGIN_RESTORE:
-		if state.Version != 0 || state.MaxIdTime != 0 {
+		if err := checkNoPeer(state, "a restore"); err != nil {
+			return err
+		} else if state.Version != 0 || state.MaxIdTime != 0 {
 			return txn.ErrFenced.Withf(
 				"restore requires a new cluster, but this one has outcomes and is at version %d", state.Version)
 		}
@@ -154,7 +164,13 @@ func ApplyUpdate(state *pb.State, update *pb.Update) error {
 	case pb.Update_KIND_ADVANCE_CLOCK:
 		state.ClockAdvanceCount++
 	case pb.Update_KIND_BULK_LOAD:
-		if err := requestBulkPhase(state, update.BulkLoad); err != nil {
+		if err := checkNoPeer(state, "a bulk load"); err != nil {
+			return err
+		} else if err := requestBulkPhase(state, update.BulkLoad); err != nil {
+			return err
+		}
+	case pb.Update_KIND_REPLICATION:
+		if err := applyReplicationUpdate(state, update); err != nil {
 			return err
 		}
 	default:

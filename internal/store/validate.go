@@ -23,6 +23,8 @@ func ValidateBatch(batch *pb.Batch) error {
 		err = fmt.Errorf("last_version is %d, limit is %d", batch.LastVersion, uint64(maxVersion))
 	case batch.Restore != nil && len(batch.Spans) > 0:
 		return txn.ErrBatchGap.Withf("batch %d is part of a restore, but consumes queue entries", batch.Sequence)
+	case batch.Replicated != nil:
+		err = validateReplicated(batch)
 	case batch.Restore != nil:
 		err = validateRestore(batch)
 	default:

@@ -15,6 +15,7 @@ func IsEquivalentView(left, right *pb.View) bool {
 		leftState.GetStandby().GetCandidate().GetOrigin() == rightState.GetStandby().GetCandidate().GetOrigin() &&
 		leftState.GetClusterVersion() == rightState.GetClusterVersion() &&
 		leftState.GetRestoring() == rightState.GetRestoring() &&
+		GetRoleGeneration(leftState) == GetRoleGeneration(rightState) &&
 		left.GetIsSharded() == right.GetIsSharded() &&
 		slices.Equal(left.GetStoreAddresses(), right.GetStoreAddresses()) &&
 		slices.Equal(left.GetLogAddresses(), right.GetLogAddresses()) &&

@@ -53,6 +53,7 @@ var (
 	ErrUnauthenticated  = define(CodeUnauthenticated, "UNAUTHENTICATED", "missing or unknown token")
 	ErrPermissionDenied = define(CodePermissionDenied, "PERMISSION_DENIED", "token does not allow this method")
 	ErrIncompatible     = define(CodeFailedPrecondition, "INCOMPATIBLE", "incompatible peer")
+	ErrStandby          = define(CodeFailedPrecondition, "STANDBY", "cluster is not the primary; the request had no effect")
 	ErrMalformed        = define(CodeInternal, "MALFORMED", "malformed encoding")
 
 	// These occur on internal links only.

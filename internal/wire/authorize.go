@@ -62,3 +62,11 @@ func (c *Conn) AuthorizeAction(action string, attributes ...any) error {
 	c.getLogger().With("action", action).Info("administrative action requested", attributes...)
 	return nil
 }
+
+// AuthorizeRoutineAction is AuthorizeAction without the log line, for an action that repeats by itself.
+func (c *Conn) AuthorizeRoutineAction(action string) error {
+	if c.hasNodeCertificate() {
+		return c.refuseAction(action)
+	}
+	return nil
+}

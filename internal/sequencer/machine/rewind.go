@@ -42,7 +42,7 @@ func (m *Machine) addRewoundBatch(batch *pb.Batch) {
 	m.followStream.Release(getBatchBytes(batch))
 	header := &pb.Batch{FirstVersion: batch.FirstVersion, Time: store.GetClusterTime(batch), Spans: batch.Spans}
 	m.rewound = append(m.rewound, header)
-	if batch.Restore != nil {
+	if batch.Restore != nil || batch.Replicated != nil {
 		m.rewound = nil
 	}
 	if batch.Sequence == m.acquiredState.Sequence {

@@ -25,6 +25,8 @@ type Config struct {
 	Addresses []string
 	// RelayAddress, if set, is a relay that the primary link prefers to the store processes.
 	RelayAddress string
+	// AcceptsLag lets a standby cluster answer reads and create long snapshots.
+	AcceptsLag bool
 	// Verdicts, which may be nil, gets the verdicts that store processes relay.
 	Verdicts verdict.Handler
 	// OnView gets each view that is not equivalent to the previous one, in order, and OnOffer each

@@ -132,6 +132,9 @@ func isRetryable(err error) bool {
 
 // Read sends request on the primary link, and again after failures, for at most timing.CallTimeout.
 func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResult, error) {
+	if c.config.AcceptsLag {
+		request.AcceptsLag = true
+	}
 	call := c.pendingCalls.Get().(*pendingCall)
 	call.timer.Reset(c.GetLinkTimeout())
 	start := time.Now()

@@ -12,6 +12,7 @@ import (
 // ManageSnapshot sends request on the primary link, and again after failures, for at most timing.CallTimeout.
 // A snapshot whose reply is lost expires by itself.
 func (c *Client) ManageSnapshot(ctx context.Context, request *pb.SnapshotRequest) (*pb.SnapshotResult, error) {
+	request.AcceptsLag = c.config.AcceptsLag
 	callContext, cancel := context.WithTimeout(ctx, timing.CallTimeout)
 	defer cancel()
 	for {
