@@ -2,7 +2,9 @@ package txn
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -47,6 +49,13 @@ func (r Record) DecodeRefusal() (*Refusal, error) {
 // maxNamedKeyBytes truncates the key in a message, which must fit the metadata of a gRPC response.
 const maxNamedKeyBytes = 256
 
+const contentionPrefix = "admission is limited by contention on "
+
+// IsContention reports whether err is that of a Refusal.
+func IsContention(err error) bool {
+	return errors.Is(err, ErrOverloaded) && strings.HasPrefix(AsError(err).Message, contentionPrefix)
+}
+
 // NewError returns the ErrOverloaded that reports r to a caller.
 func (r *Refusal) NewError() *Error {
 	subject := "key"
@@ -54,7 +63,7 @@ func (r *Refusal) NewError() *Error {
 		subject = "the range from"
 	}
 	err := *ErrOverloaded
-	err.Message = fmt.Sprintf("admission is limited by contention on %s %q: its queue of retries is full; "+
+	err.Message = fmt.Sprintf(contentionPrefix+"%s %q: its queue of retries is full; "+
 		"the request has no effect", subject, r.Key[:min(len(r.Key), maxNamedKeyBytes)])
 	return &err
 }

@@ -21,6 +21,8 @@ type commandSpec struct {
 	isOutcomeQuery bool
 	// isPublic allows the command before AUTH, and isTransactionControl lets it run inside MULTI.
 	isPublic, isTransactionControl bool
+	// joinsPipeline says that serve can run before earlier commands, because it orders its reply after theirs.
+	joinsPipeline bool
 }
 
 type keyword = rediscommand.Keyword
@@ -36,8 +38,8 @@ var commandSpecs = addOperationSpecs(map[string]*commandSpec{
 	"EVALSHA": {minArguments: 2, maxArguments: unlimited, serve: (*connection).serveEvalByDigest},
 	"SCRIPT":  {minArguments: 1, maxArguments: unlimited, serve: (*connection).serveScript},
 
-	"MULTI":   {serve: (*connection).serveMulti, isTransactionControl: true},
-	"EXEC":    {serve: (*connection).serveExec, isTransactionControl: true},
+	"MULTI":   {serve: (*connection).serveMulti, isTransactionControl: true, joinsPipeline: true},
+	"EXEC":    {serve: (*connection).serveExec, isTransactionControl: true, joinsPipeline: true},
 	"DISCARD": {serve: (*connection).serveDiscard, isTransactionControl: true},
 	"WAITAOF": {minArguments: 3, maxArguments: 3, serve: (*connection).serveWaitForSync},
 
@@ -102,6 +104,13 @@ func (c *connection) dispatch(parsed *command) {
 		if err = c.addOperation(spec, parsed); err == nil {
 			return
 		}
+	}
+	if err == nil && spec.joinsPipeline {
+		if err = spec.serve(c, nil); err != nil {
+			c.executePipeline()
+			c.replies.writeRedisError(err)
+		}
+		return
 	}
 	c.executePipeline()
 	switch {

@@ -29,6 +29,8 @@ var (
 // execution runs operations as one transaction.
 type execution struct {
 	operations []operation
+	// commands divides operations.
+	commands []pipelinedCommand
 	// watches is nil except for EXEC after WATCH.
 	watches *watchSet
 	// readsIncrements is set once an add has failed or was refused, to find out which reply is the error.
@@ -50,8 +52,10 @@ func sleepUnlessCanceled(ctx context.Context, delay time.Duration) error {
 // Unless the error is errOutcomeUnknown, a failed execution has no effect.
 func (c *connection) executeWithRetries(e *execution) error {
 	startTime := time.Now()
-	for {
-		if err := c.executeAttempt(e); !errors.Is(err, errConflict) || time.Since(startTime) > retryTimeout {
+	for attemptCount := 1; ; attemptCount++ {
+		err := c.executeAttempt(e)
+		if !errors.Is(err, errConflict) || time.Since(startTime) > retryTimeout ||
+			len(e.commands) > 1 && attemptCount == maxMergedAttempts {
 			return err
 		}
 	}
@@ -59,7 +63,8 @@ func (c *connection) executeWithRetries(e *execution) error {
 
 // executeAttempt takes at most one read and one commit. It returns errConflict if another attempt can succeed.
 func (c *connection) executeAttempt(e *execution) error {
-	e.script, e.addResults = script{operations: e.operations, replies: encoder{isRESP3: c.replies.isRESP3}}, nil
+	e.script = script{operations: e.operations, commands: e.commands, replies: encoder{isRESP3: c.replies.isRESP3}}
+	e.addResults = nil
 	s := &e.script
 	s.charge = &c.replies.charge
 	s.charge.Release()

@@ -56,7 +56,7 @@ func (c *connection) queueOperation(o operation, byteCount int) error {
 		}
 		m.operations = append(m.operations, o)
 	}
-	c.replies.writeStatus("QUEUED")
+	c.writeStatusInOrder("QUEUED")
 	return nil
 }
 
@@ -66,7 +66,7 @@ func (c *connection) serveMulti([][]byte) error {
 		return redisError("ERR MULTI calls can not be nested")
 	}
 	c.multi.isOpen = true
-	c.replies.writeStatus("OK")
+	c.writeStatusInOrder("OK")
 	return nil
 }
 
@@ -84,13 +84,25 @@ func (c *connection) serveExec([][]byte) error {
 	if !c.multi.isOpen {
 		return redisError("ERR EXEC without MULTI")
 	}
+	if c.pipeline.hasWatch {
+		c.executePipeline()
+	}
 	defer c.multi.reset()
 	defer c.watches.reset()
 	// An eviction closes the connection, but this command may have arrived before.
 	if c.multi.isFailed || !c.multi.charge.EndWait() || !c.watches.charge.EndWait() {
 		return redisError("EXECABORT Transaction discarded because of previous errors.")
 	}
-	e, err := execution{operations: c.multi.operations}, errWatchedKeyChanged
+	operations := c.multi.operations
+	if len(c.watches.keys) == 0 && !c.watches.isInvalid && len(operations) > 0 {
+		byteCount := int(c.multi.charge.Bytes)
+		c.multi.charge.Release()
+		c.addCommand(operations, true, byteCount)
+		return nil
+	}
+	c.executePipeline()
+	e := execution{operations: operations, commands: []pipelinedCommand{{operationCount: len(operations), isExec: true}}}
+	err := errWatchedKeyChanged
 	if len(c.watches.keys) > 0 {
 		e.watches = &c.watches
 	}
@@ -102,7 +114,6 @@ func (c *connection) serveExec([][]byte) error {
 		return nil
 	}
 	if err == nil {
-		c.replies.writeArrayHeader(len(e.operations))
 		e.script.writeReplies(&c.replies, e.addResults)
 	}
 	return err

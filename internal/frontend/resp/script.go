@@ -26,6 +26,7 @@ type keyState struct {
 // on, and leaves other increments to the sequencer, so that they cannot conflict.
 type script struct {
 	operations []operation
+	commands   []pipelinedCommand
 	// stateIndexes maps each key to its index in states and keys.
 	stateIndexes map[string]int
 	states       []keyState
@@ -102,13 +103,20 @@ func (s *script) evaluate() error {
 			state.Expiry.ExpireTime = item.ExpireTime
 		}
 	}
-	for index := range s.operations {
-		s.evaluateOperation(&s.operations[index])
-		if s.err != nil {
-			return s.err
+	index := 0
+	for _, command := range s.commands {
+		s.replies.data = append(s.replies.data, command.precedingReplies...)
+		if command.isExec {
+			s.replies.writeArrayHeader(command.operationCount)
 		}
-		if len(s.mutations) > txn.MaxOperations {
-			return txn.ErrInvalidArgument.Withf("transaction exceeds the limit of %d operations", txn.MaxOperations)
+		for end := index + command.operationCount; index < end; index++ {
+			s.evaluateOperation(&s.operations[index])
+			if s.err != nil {
+				return s.err
+			}
+			if len(s.mutations) > txn.MaxOperations {
+				return txn.ErrInvalidArgument.Withf("transaction exceeds the limit of %d operations", txn.MaxOperations)
+			}
 		}
 	}
 	return nil
@@ -201,7 +209,7 @@ func (s *script) addChecks(transaction *txn.Transaction) {
 	}
 }
 
-// writeReplies appends the reply of each operation, given the results of the script's adds.
+// writeReplies appends the reply of each command, given the results of the script's adds.
 func (s *script) writeReplies(target *encoder, addResults []txn.AddResult) {
 	start := 0
 	for index, offset := range s.addOffsets {

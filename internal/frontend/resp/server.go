@@ -100,7 +100,13 @@ func (s *Server) serveConn(conn net.Conn) {
 			return
 		}
 	}
-	newConnection(s, conn).serve()
+	c := newConnection(s, conn)
+	if refusal := s.listener.GetRefusal(conn); refusal != nil {
+		// Redis clients recognize this text.
+		c.replies.writeErrorLine("ERR max number of clients reached; " + refusal.Message)
+		c.isQuitting = true
+	}
+	c.serve()
 }
 
 // Drain stops reading commands, waits until the received ones are answered or ctx ends, and closes s.

@@ -125,6 +125,16 @@ func TestLimits(t *testing.T) {
 }
 
 // TestUnreadRepliesAreBounded requests 256 MiB without reading, and then reads it.
+func TestConnectionAboveTheLimitGetsAnError(t *testing.T) {
+	address := startServer(t, security.Policy{}, &frontendtest.Database{}).address
+	for range 4096 {
+		require.Equal(t, "+PONG", connect(t, address).call("PING"))
+	}
+	client := connect(t, address)
+	require.Equal(t, "-ERR max number of clients reached; listener is at its limit of 4096 connections", client.call("PING"))
+	client.requireClosed()
+}
+
 func TestUnreadRepliesAreBounded(t *testing.T) {
 	const commandCount = 1024
 	server := startServer(t, security.Policy{}, &frontendtest.Database{Value: make([]byte, txn.MaxValueBytes)})

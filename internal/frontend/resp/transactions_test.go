@@ -130,6 +130,56 @@ func TestPipelineSharesCommits(t *testing.T) {
 	require.Less(t, len(database.GetTransactions()), 10)
 }
 
+func TestPipelinedMultiBlocksShareCommits(t *testing.T) {
+	database := &frontendtest.Database{}
+	client := connect(t, startServer(t, security.Policy{}, database).address)
+	replies := client.callPipeline(slices.Repeat([]string{"MULTI", "SET a 1", "GET a", "EXEC", "PING"}, 1000)...)
+	require.Equal(t, slices.Repeat([]string{"+OK", "+QUEUED", "+QUEUED", "*2 +OK $1", "+PONG"}, 1000), replies)
+	require.Less(t, len(database.GetTransactions()), 50)
+}
+
+func TestFailedMultiBlockOfAPipelineHasNoEffect(t *testing.T) {
+	hotKey := []byte("hot")
+	for reason, refusal := range map[string]*txn.Error{
+		"-DISK_FULL ": txn.ErrDiskFull, "-OVERLOADED ": (&txn.Refusal{Key: hotKey}).NewError(),
+	} {
+		var committedKeys []string
+		database := &frontendtest.Database{}
+		database.OnCommit = func(_ context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
+			var keys []string
+			for _, mutation := range transaction.Mutations {
+				keys = append(keys, string(mutation.Key))
+			}
+			if slices.Contains(keys, "hot") {
+				return nil, refusal
+			}
+			committedKeys = append(committedKeys, keys...)
+			return &txn.Outcome{Status: txn.StatusCommitted}, nil
+		}
+		replies := connect(t, startServer(t, security.Policy{}, database).address).callPipeline(
+			"SET a 1", "MULTI", "SET b 1", "SET hot 1", "EXEC", "MULTI", "SET c 1", "SET d 1", "EXEC")
+		require.Contains(t, replies[4], reason)
+		require.Equal(t, []string{"+OK", "+OK", "+QUEUED", "+QUEUED", "+OK", "+QUEUED", "+QUEUED", "*2 +OK +OK"},
+			slices.Delete(replies, 4, 5))
+		require.Len(t, database.GetTransactions()[0].Mutations, 5)
+		require.Equal(t, []string{"a", "c", "d"}, committedKeys)
+	}
+}
+
+func TestConflictsCostAPipelineFewCommits(t *testing.T) {
+	database := &frontendtest.Database{}
+	database.OnCommit = func(_ context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
+		if len(transaction.ReadKeys) > 0 {
+			return &txn.Outcome{Status: txn.StatusConflict, Conflict: &txn.Conflict{}}, nil
+		}
+		return &txn.Outcome{Status: txn.StatusCommitted}, nil
+	}
+	client := connect(t, startServer(t, security.Policy{}, database).address)
+	replies := client.callPipeline(slices.Repeat([]string{"GET hot", "SET a 1"}, 64)...)
+	require.Equal(t, slices.Repeat([]string{"$-1", "+OK"}, 64), replies)
+	require.Less(t, len(database.GetTransactions()), 64+16)
+}
+
 // TestPipelineExceedsLimitsOfOneTransaction writes and reads 35 MiB.
 func TestPipelineExceedsLimitsOfOneTransaction(t *testing.T) {
 	client := connect(t, seqkvtest.StartCluster(t).RESPEndpoint)
