@@ -98,6 +98,9 @@ func TestUsageErrors(t *testing.T) {
 	cli := newRunner(t)
 	require.Contains(t, cli.requireExit(2, "gett"), "unknown command")
 	require.Contains(t, cli.requireExit(2, "get"), "seqkv get --help")
+	for _, value := range []string{"-=x=-", "--x", "---"} {
+		require.Contains(t, cli.requireExit(2, "put", "k", value), "write -- before the arguments")
+	}
 	require.Contains(t, cli.requireExit(2, "add", "gold", "ten"), `DELTA is "ten"`)
 	require.Contains(t, cli.requireExit(2, "outcome", "8812"), "is not a UUID")
 	require.Contains(t, cli.requireExit(2, "node"), "stores")

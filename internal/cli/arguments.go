@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -34,6 +35,16 @@ func unescapeNegativeNumbers(arguments []string) []string {
 		arguments[index] = strings.TrimPrefix(argument, numberEscape)
 	}
 	return arguments
+}
+
+// explainFlagError says how to pass a key or a value that the parser has taken for a flag.
+func explainFlagError(command *cobra.Command, err error) error {
+	_, isUnknown := errors.AsType[*pflag.NotExistError](err)
+	_, isMalformed := errors.AsType[*pflag.InvalidSyntaxError](err)
+	if (isUnknown || isMalformed) && (command.ValidateArgs([]string{""}) == nil || command.GroupID == groupData) {
+		return fmt.Errorf("%w; if it is an argument, write -- before the arguments and after all flags", err)
+	}
+	return err
 }
 
 // checkMissingFlagValues refuses a flag that would take the next flag as its value, as it does after an empty, unquoted

@@ -129,6 +129,7 @@ The exception is the flags with which 'dev' and 'bench' select a cluster.`,
 			return app.configureLogging(command.ErrOrStderr())
 		},
 	}
+	root.SetFlagErrorFunc(explainFlagError)
 	flags := root.PersistentFlags()
 	flags.StringVar(&app.tlsDirectory, "tls-dir", "",
 		"directory with ca.crt, tls.crt and tls.key (see 'seqkv certs'); turns TLS on")
