@@ -4,6 +4,9 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+
+	"github.com/seqkv/seqkv/internal/tlsgate"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 func (p Policy) newServerTLSConfig() *tls.Config {
@@ -19,13 +22,13 @@ type Listener struct {
 // Listen protects listener as p says. The caller calls Release for each accepted connection.
 func (p Policy) Listen(listener net.Listener) *Listener {
 	if p.Identity != nil {
-		listener = tls.NewListener(listener, p.newServerTLSConfig())
+		listener = tls.NewListener(tlsgate.NewListener(listener), p.newServerTLSConfig())
 	}
 	return &Listener{Listener: listener, limiter: newConnectionLimiter(maxConnections)}
 }
 
 // Accept implements net.Listener. At the connection limit it closes the oldest connection for which
-// MarkUsed has not been called, which may be the one that it returns.
+// MarkUsed has not been called. If there is none, GetRefusal has an error for the one that it returns.
 func (l *Listener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err == nil {
@@ -33,6 +36,9 @@ func (l *Listener) Accept() (net.Conn, error) {
 	}
 	return conn, err
 }
+
+// GetRefusal returns the error with which conn must be answered, if it is above the connection limit.
+func (l *Listener) GetRefusal(conn net.Conn) *txn.Error { return l.limiter.getRefusal(conn) }
 
 // MarkUsed records that conn has sent a request with the accepted credential.
 func (l *Listener) MarkUsed(conn net.Conn, credential Credential) {

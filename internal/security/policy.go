@@ -86,12 +86,14 @@ func (p Policy) checkBrowserRequest(request *http.Request) *txn.Error {
 	return nil
 }
 
-// WriteRefusal answers a plain HTTP request with an error of Authorize.
+// WriteRefusal answers a plain HTTP request with an error of Authorize or of the connection limit.
 func WriteRefusal(writer http.ResponseWriter, err *txn.Error) {
 	status := http.StatusForbidden
 	if err.Code == txn.CodeUnauthenticated {
 		status = http.StatusUnauthorized
 		writer.Header().Set("WWW-Authenticate", "Bearer")
+	} else if err.Code == txn.CodeResourceExhausted {
+		status = http.StatusTooManyRequests
 	}
 	http.Error(writer, err.Message, status)
 }

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// reloadInterval is the minimum time between two reads of the same files.
+	// reloadInterval is the longest time for which a change of the files can go unnoticed. They are read twice as often,
+	// so that a caller does not wait for a read unless that is slow.
 	reloadInterval = time.Second
 	// unreadableTimeout lets an editor or a deployment replace a file by deleting it first.
 	unreadableTimeout = 10 * time.Second
@@ -42,12 +43,12 @@ type reloader[T any] struct {
 
 // reloadAttempt is one read of the files. done is closed once it has set the value.
 type reloadAttempt struct {
-	startTime time.Time
-	done      chan struct{}
+	startTime, previousStartTime time.Time
+	done                         chan struct{}
 }
 
-func newReloadAttempt() *reloadAttempt {
-	return &reloadAttempt{startTime: time.Now(), done: make(chan struct{})}
+func newReloadAttempt(previousStartTime time.Time) *reloadAttempt {
+	return &reloadAttempt{startTime: time.Now(), previousStartTime: previousStartTime, done: make(chan struct{})}
 }
 
 func (a *reloadAttempt) isDone() bool {
@@ -61,7 +62,7 @@ func (a *reloadAttempt) isDone() bool {
 
 func newReloader[T any](parse func([][]byte) (*T, error), paths ...string) (*reloader[T], error) {
 	r := &reloader[T]{paths: paths, parse: parse}
-	r.lastAttempt.Store(newReloadAttempt())
+	r.lastAttempt.Store(newReloadAttempt(time.Time{}))
 	close(r.lastAttempt.Load().done)
 	return r, r.readFiles()
 }
@@ -101,9 +102,9 @@ func (r *reloader[T]) readFiles() error {
 
 // getValue returns the current value. Files that cannot be parsed, such as a certificate whose key
 // has not been replaced yet, leave the previous value in effect unless r.restrict is set.
-// Concurrent callers wait for a reload, because the previous value may be of any age.
+// Callers wait for a reload only if the previous value is older than reloadInterval.
 func (r *reloader[T]) getValue() *T {
-	if attempt := r.reloadIfDue(); !attempt.isDone() {
+	if attempt := r.reloadIfDue(); !attempt.isDone() && time.Since(attempt.previousStartTime) >= reloadInterval {
 		select {
 		case <-attempt.done:
 		case <-time.After(reloadTimeout - time.Since(attempt.startTime)):
@@ -117,8 +118,8 @@ func (r *reloader[T]) getValue() *T {
 
 // reloadIfDue returns the latest attempt, which it may have started.
 func (r *reloader[T]) reloadIfDue() *reloadAttempt {
-	if last := r.lastAttempt.Load(); time.Since(last.startTime) >= reloadInterval && last.isDone() {
-		if next := newReloadAttempt(); r.lastAttempt.CompareAndSwap(last, next) {
+	if last := r.lastAttempt.Load(); time.Since(last.startTime) >= reloadInterval/2 && last.isDone() {
+		if next := newReloadAttempt(last.startTime); r.lastAttempt.CompareAndSwap(last, next) {
 			go r.runAttempt(next)
 		}
 	}
@@ -139,6 +140,6 @@ func pollFiles[T any](pointer weak.Pointer[reloader[T]]) {
 	if r := pointer.Value(); r != nil {
 		attempt := r.reloadIfDue()
 		<-attempt.done
-		time.AfterFunc(reloadInterval-time.Since(attempt.startTime), func() { pollFiles(pointer) })
+		time.AfterFunc(reloadInterval/2-time.Since(attempt.startTime), func() { pollFiles(pointer) })
 	}
 }

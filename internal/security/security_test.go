@@ -251,6 +251,41 @@ func TestConnectionsWithoutATokenDoNotDisplaceClients(t *testing.T) {
 	}
 }
 
+func TestConnectionAboveTheLimitGetsAnError(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer Policy{}.startServer(listener, http.NotFoundHandler(), 1).Close()
+	for _, expected := range []string{"404 page not found", "listener is at its limit of 1 connections"} {
+		transport := &http.Transport{}
+		defer transport.CloseIdleConnections()
+		response, err := (&http.Client{Transport: transport}).Get("http://" + listener.Addr().String())
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Contains(t, string(body), expected)
+	}
+}
+
+func TestReloadDelaysNoCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "value")
+		require.NoError(t, os.WriteFile(path, []byte("old"), 0o600))
+		r, err := newReloader(func(contents [][]byte) (*string, error) {
+			time.Sleep(reloadInterval / 4)
+			return new(string(contents[0])), nil
+		}, path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, []byte("new"), 0o600))
+		for range 100 {
+			startTime := time.Now()
+			r.getValue()
+			require.Zero(t, time.Since(startTime))
+			time.Sleep(reloadInterval / 100)
+		}
+		require.Equal(t, "new", *r.getValue())
+	})
+}
+
 func TestUnusableCertificateDoesNotReplaceAUsableOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		identity, directory := newIdentity(t)

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/h2"
+	"github.com/seqkv/seqkv/internal/tlsgate"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -118,7 +119,7 @@ func (p Policy) startServer(listener net.Listener, handler http.Handler, connect
 			err = server.Serve(listener)
 		} else {
 			server.TLSConfig = p.newServerTLSConfig()
-			err = server.ServeTLS(listener, "", "")
+			err = server.ServeTLS(tlsgate.NewListener(listener), "", "")
 		}
 		if !errors.Is(err, http.ErrServerClosed) {
 			slog.Error("HTTP listener failed", "address", listener.Addr().String(), "error", err)
@@ -160,6 +161,9 @@ func (h *connHandler) paceHTTP1Request(request *http.Request) {
 func (h *connHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	s := h.server
 	err := s.policy.checkBrowserRequest(request)
+	if err == nil && h.token.Load() == nil {
+		err = s.limiter.getRefusal(h.conn)
+	}
 	if err == nil {
 		h.observeToken(request.Header)
 		s.handler.ServeHTTP(writer, request)
