@@ -232,7 +232,7 @@ var plantedBugs = map[string]struct {
 		"return self._resolve_outcome(transaction_id, statements)", "return Outcome(Status.ABORTED, transaction_id)",
 	}, "history: "},
 	"scans are not validated": {[]string{", *self._read_ranges)", ")"}, "history: "},
-	"scans miss own writes":   {[]string{"sees_own_writes=True", "sees_own_writes=False"}, "own writes: "},
+	"scans miss own writes":   {[]string{"reverse), mutation_indexes)", "reverse), [])"}, "own writes: "},
 }
 
 func plantBug(t *testing.T, replacements []string) library {

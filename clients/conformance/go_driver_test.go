@@ -101,7 +101,9 @@ func runGoStep(ctx context.Context, tx *seqkv.Txn, s step, current *attempt) err
 		version, _ := tx.ReadVersion()
 		current.Reads = append(current.Reads, workload.DecodeSnapshot(version, items))
 	case stepScan:
-		page, err := tx.Scan(ctx, seqkv.ScanRequest{Start: key, End: []byte(s.End), Limit: s.Limit, Reverse: s.Reverse})
+		page, err := tx.Scan(ctx, seqkv.ScanRequest{
+			Prefix: []byte(s.Prefix), Start: key, End: []byte(s.End), Limit: s.Limit, Reverse: s.Reverse,
+		})
 		if err != nil {
 			return err
 		}

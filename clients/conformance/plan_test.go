@@ -52,13 +52,15 @@ const (
 // step is one call. Key and End are also the bounds of a range.
 type step struct {
 	Kind, Key, Value, End string
-	Keys, Arguments       []string
-	Limit                 int
-	Reverse               bool
-	Delta                 int64
-	Min, Max              *int64
-	Clamp                 bool
-	Version               uint64
+	// Prefix replaces the range of a scan.
+	Prefix          string
+	Keys, Arguments []string
+	Limit           int
+	Reverse         bool
+	Delta           int64
+	Min, Max        *int64
+	Clamp           bool
+	Version         uint64
 	// TTL is in milliseconds.
 	TTL        *int64
 	ExpireTime int64

@@ -150,7 +150,7 @@ static async Task RunStepAsync(Transaction transaction, Step step, List<object> 
 static Bytes[] ConvertTexts(string[] texts) => Array.ConvertAll(texts, text => (Bytes)text);
 
 static ScanOptions DecodeScan(Step step) =>
-    new() { Start = step.Key, End = step.End, Limit = step.Limit, Reverse = step.Reverse };
+    new() { Prefix = step.Prefix, Start = step.Key, End = step.End, Limit = step.Limit, Reverse = step.Reverse };
 
 static TimeSpan? DecodeTtl(long? milliseconds) => milliseconds * TimeSpan.FromMilliseconds(1);
 
@@ -184,7 +184,7 @@ static object EncodeOutcome(Outcome outcome) => new
         new { failure.Reason, failure.Index, Key = $"{failure.Key}", failure.Version, failure.Number }),
 };
 
-record Step(string Kind, string Key, string Value, string End, string[] Keys, int Limit, bool Reverse,
+record Step(string Kind, string Key, string Value, string End, string Prefix, string[] Keys, int Limit, bool Reverse,
     long Delta, long? Min, long? Max, bool Clamp, long Version, long? TTL, long ExpireTime, string[] Arguments);
 
 record WatchPlan(string Prefix, long? AfterVersion, int Count);

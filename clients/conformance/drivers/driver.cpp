@@ -67,7 +67,8 @@ void RunSteps(const std::shared_ptr<Run>& run, const seqkv::Transaction& transac
       return transaction.Get(step["Keys"],
                              [=](const auto& items) { add_read(EncodeSnapshot(transaction.GetReadVersion(), items)); });
     } else if (kind == "scan") {
-      return transaction.Scan({"", {key, end}, step["Limit"], step["Reverse"]}, [=](const seqkv::Page& page) {
+      seqkv::ScanOptions options{step["Prefix"], {key, end}, step["Limit"], step["Reverse"]};
+      return transaction.Scan(options, [=](const seqkv::Page& page) {
         json snapshot = EncodeSnapshot(transaction.GetReadVersion(), page.items);
         snapshot["More"] = page.continue_key.has_value();
         snapshot["ContinueKey"] = page.continue_key.value_or("");

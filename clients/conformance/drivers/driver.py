@@ -63,7 +63,9 @@ def run_step(transaction: seqkv.Transaction, step: dict[str, Any], reads: list[d
             items = transaction.get_many(step["Keys"])
             reads.append({"Version": transaction.read_version, "Items": encode_items(items)})
         case "scan":
-            page = transaction.scan(start=key, end=step["End"], limit=step["Limit"], reverse=step["Reverse"])
+            page = transaction.scan(
+                step["Prefix"], start=key, end=step["End"], limit=step["Limit"], reverse=step["Reverse"]
+            )
             reads.append(
                 {
                     "Version": transaction.read_version,

@@ -40,6 +40,17 @@ void CheckExpired(const std::shared_ptr<NodeSet>& nodes, const std::shared_ptr<s
   });
 }
 
+// The node numbers a failed add among the mutations that the read has sent.
+Result DecodeFailedRead(const Response& response, const MutationList::Indexes& mutation_indexes) {
+  Result result = DecodeResult(response);
+  if (!result.outcome) return result;
+  for (Failure& failure : result.outcome->failures) {
+    auto sent_index = static_cast<std::size_t>(failure.index);
+    if (sent_index < mutation_indexes.size()) failure.index = static_cast<std::int64_t>(mutation_indexes[sent_index]);
+  }
+  return result;
+}
+
 }  // namespace
 
 Attempt::Attempt(std::shared_ptr<NodeSet> nodes, const TransactionOptions& options, Clock::time_point start_time,
@@ -89,15 +100,17 @@ bool Attempt::CheckUsable() {
   return !is_closed_;
 }
 
-// The node checks the idempotency key and lays the mutations over the snapshot.
-void Attempt::Read(Command command, bool sees_own_writes, std::function<void(std::vector<Reply>&)> on_fields) {
+// The node checks the idempotency key and lays those mutations over the snapshot.
+void Attempt::Read(Command command, MutationList::Indexes mutation_indexes,
+                   std::function<void(std::vector<Reply>&)> on_fields) {
   is_reading_ = true;
   read_version_ ? command.Add("READ-VERSION", *read_version_) : command.Add(idempotency_);
-  if (sees_own_writes) command.Add(mutations_);
-  auto on_response = [this, self = shared_from_this(), on_fields = std::move(on_fields)](Response response) {
+  mutations_.Encode(mutation_indexes, command);
+  auto on_response = [this, self = shared_from_this(), indexes = std::move(mutation_indexes),
+                      on_fields = std::move(on_fields)](Response response) {
     std::vector<Reply>& fields = response.reply.elements;
     if (is_closed_) return;
-    if (fields.size() < 3 || fields[0].marker != ':') return End(DecodeResult(response));
+    if (fields.size() < 3 || fields[0].marker != ':') return End(DecodeFailedRead(response, indexes));
     if (!read_version_) {
       read_version_ = fields[0].number;
       id_ = fields[1].text;
@@ -109,7 +122,7 @@ void Attempt::Read(Command command, bool sees_own_writes, std::function<void(std
 }
 
 void Attempt::Commit() {
-  if (idempotency_.IsEmpty() && conditions_.IsEmpty() && mutations_.IsEmpty()) {
+  if (idempotency_.IsEmpty() && conditions_.IsEmpty() && script_.IsEmpty() && mutations_.IsEmpty()) {
     Outcome outcome;
     outcome.status = Status::kCommitted;
     outcome.version = read_version_.value_or(0);
@@ -126,7 +139,8 @@ void Attempt::Commit() {
 
 Command Attempt::BuildCommit() const {
   Command command;
-  command.Add("SEQKV.COMMIT", id_, idempotency_, reads_, conditions_, mutations_);
+  command.Add("SEQKV.COMMIT", id_, idempotency_, reads_, conditions_, script_);
+  mutations_.EncodeAll(command);
   if (read_version_) command.Add("READ-VERSION", *read_version_);
   return command;
 }
@@ -159,9 +173,8 @@ using internal::Reply;
 void Transaction::Get(std::vector<std::string> keys, std::function<void(std::vector<Item>)> on_items) const {
   if (!attempt_->CheckUsable()) return;
   Command command = internal::EncodeRead(keys);
-  bool sees_own_writes = attempt_->deletes_range_;
+  internal::MutationList::Indexes mutation_indexes = attempt_->mutations_.SelectKeys(keys);
   for (const std::string& key : keys) {
-    sees_own_writes = sees_own_writes || attempt_->written_keys_.count(key) > 0;
     if (attempt_->read_keys_.insert(key).second) attempt_->reads_.Add("READ-KEY", key);
   }
   auto on_fields = [attempt = attempt_.get(), keys = std::move(keys),
@@ -170,7 +183,7 @@ void Transaction::Get(std::vector<std::string> keys, std::function<void(std::vec
     if (fields.size() > 4) attempt->RecordExpired(items, fields, 4);
     on_items(std::move(items));
   };
-  attempt_->Read(std::move(command), sees_own_writes, std::move(on_fields));
+  attempt_->Read(std::move(command), std::move(mutation_indexes), std::move(on_fields));
 }
 
 void Transaction::Scan(const ScanOptions& options, std::function<void(Page)> on_page) const {
@@ -181,45 +194,41 @@ void Transaction::Scan(const ScanOptions& options, std::function<void(Page)> on_
     attempt->reads_.Add("READ-RANGE", page.covered.start, page.covered.end);
     on_page(std::move(page));
   };
-  attempt_->Read(internal::EncodeScan(options), true, std::move(on_fields));
+  attempt_->Read(internal::EncodeScan(options), attempt_->mutations_.SelectScan(options), std::move(on_fields));
 }
 
 void Transaction::Put(std::string_view key, std::string_view value, const PutOptions& options) const {
   if (!attempt_->CheckUsable()) return;
-  Command& mutations = attempt_->mutations_.Add("PUT", key, value);
-  if (options.ttl) mutations.Add("TTL", std::int64_t{options.ttl->count()});
-  if (options.expire_time_microseconds != 0) mutations.Add("EXPIRE-TIME", options.expire_time_microseconds);
-  attempt_->written_keys_.emplace(key);
+  Command& statement = attempt_->mutations_.AddWrite("PUT", key).Add(value);
+  if (options.ttl) statement.Add("TTL", std::int64_t{options.ttl->count()});
+  if (options.expire_time_microseconds != 0) statement.Add("EXPIRE-TIME", options.expire_time_microseconds);
 }
 
 void Transaction::Delete(std::string_view key) const {
   if (!attempt_->CheckUsable()) return;
-  attempt_->mutations_.Add("DELETE", key);
-  attempt_->written_keys_.emplace(key);
+  attempt_->mutations_.AddWrite("DELETE", key);
 }
 
 void Transaction::DeleteRange(std::string_view start, std::string_view end) const {
   if (!attempt_->CheckUsable()) return;
-  attempt_->mutations_.Add("DELETE-RANGE", start, end);
-  attempt_->deletes_range_ = true;
+  attempt_->mutations_.AddRangeDelete(start, end);
 }
 
 void Transaction::Add(std::string_view key, std::int64_t delta, const AddOptions& options) const {
   if (!attempt_->CheckUsable()) return;
-  Command& mutations = attempt_->mutations_.Add("ADD", key, delta);
+  Command& statement = attempt_->mutations_.AddWrite("ADD", key).Add(delta);
   attempt_->has_add_ = true;
-  if (options.minimum) mutations.Add("MIN", *options.minimum);
-  if (options.maximum) mutations.Add("MAX", *options.maximum);
-  if (options.clamp) mutations.Add("CLAMP");
-  attempt_->written_keys_.emplace(key);
+  if (options.minimum) statement.Add("MIN", *options.minimum);
+  if (options.maximum) statement.Add("MAX", *options.maximum);
+  if (options.clamp) statement.Add("CLAMP");
 }
 
 void Transaction::SetScript(const Script& script) const {
   if (!attempt_->CheckUsable()) return;
-  Command& mutations = attempt_->mutations_.Add("SCRIPT", script.source);
+  Command& statement = attempt_->script_.Add("SCRIPT", script.source);
   for (const std::vector<std::string>* list : {&script.keys, &script.arguments}) {
-    mutations.Add(static_cast<std::int64_t>(list->size()));
-    for (const std::string& element : *list) mutations.Add(element);
+    statement.Add(static_cast<std::int64_t>(list->size()));
+    for (const std::string& element : *list) statement.Add(element);
   }
 }
 

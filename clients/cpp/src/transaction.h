@@ -4,6 +4,7 @@
 #include <atomic>
 #include <unordered_set>
 
+#include "mutations.h"
 #include "nodes.h"
 
 namespace seqkv::internal {
@@ -24,7 +25,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   // Reports whether the caller may use the attempt now. A use during a read ends it.
   bool CheckUsable();
   void End(Result result);
-  void Read(Command command, bool sees_own_writes, std::function<void(std::vector<Reply>&)> on_fields);
+  void Read(Command command, MutationList::Indexes mutation_indexes,
+            std::function<void(std::vector<Reply>&)> on_fields);
   // Records the items that expired before start_time_. With a later cutoff, retries might not end.
   // fields has the expiry clock at clock_index, and then the versions of the stored rows under the adds, if any.
   void RecordExpired(const std::vector<Item>& items, const std::vector<Reply>& fields, std::size_t clock_index);
@@ -43,9 +45,10 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   std::atomic<bool> is_reading_ = false, is_closed_ = false;
   std::string id_;
   std::optional<std::int64_t> read_version_;
-  Command idempotency_, reads_, conditions_, mutations_;
-  std::unordered_set<std::string> read_keys_, written_keys_;
-  bool deletes_range_ = false, has_add_ = false;
+  Command idempotency_, reads_, conditions_, script_;
+  MutationList mutations_;
+  std::unordered_set<std::string> read_keys_;
+  bool has_add_ = false;
 };
 
 }  // namespace seqkv::internal

@@ -24,9 +24,10 @@ namespace Seqkv
         private readonly long startTimestamp;
         private List<(Bytes Key, long Version)>? expiredKeys;
         private readonly CancellationToken cancellation;
-        private readonly Command idempotency = new(), reads = new(), conditions = new(), mutations = new();
-        private readonly HashSet<Bytes> readKeys = new(), writtenKeys = new();
-        private bool deletesRange, hasAdd, isReading;
+        private readonly Command idempotency = new(), reads = new(), conditions = new(), script = new();
+        private readonly MutationList mutations = new();
+        private readonly HashSet<Bytes> readKeys = new();
+        private bool hasAdd, isReading;
         // It orders the return of the function and each write of a leftover task, which is then whole or throws.
         private readonly object writeLock = new();
         private volatile bool hasReturned;
@@ -61,8 +62,7 @@ namespace Seqkv
                 // The copy keeps the set valid if the caller reuses its array.
                 if (readKeys.Add(key.Memory.ToArray())) reads.Add("READ-KEY").Add(key);
             }
-            bool seesOwnWrites = deletesRange || (writtenKeys.Count > 0 && writtenKeys.Overlaps(keys));
-            Reply reply = await ReadAsync(command, seesOwnWrites).ConfigureAwait(false);
+            Reply reply = await ReadAsync(command, mutations.SelectKeys(keys)).ConfigureAwait(false);
             Item[] items = Item.DecodeItems(keys, reply);
             if (reply.Elements.Length > 4) RecordExpired(items, reply, 4);
             return items;
@@ -74,7 +74,7 @@ namespace Seqkv
         public async Task<Page> ScanAsync(ScanOptions options)
         {
             ThrowIfReturned();
-            Reply reply = await ReadAsync(options.BuildCommand(), seesOwnWrites: true).ConfigureAwait(false);
+            Reply reply = await ReadAsync(options.BuildCommand(), mutations.SelectScan(options)).ConfigureAwait(false);
             var page = new Page(reply);
             if (reply.Elements.Length > 7) RecordExpired(page.Items, reply, 7);
             using WriteScope scope = BeginWrite();
@@ -88,23 +88,22 @@ namespace Seqkv
         public void Put(Bytes key, Bytes value, TimeSpan? ttl = null, long expireTimeMicroseconds = 0)
         {
             using WriteScope scope = BeginWrite();
-            AddWrite("PUT", key).Add(value);
-            if (ttl != null) mutations.Add("TTL").Add(GetMilliseconds(ttl.Value));
-            if (expireTimeMicroseconds != 0) mutations.Add("EXPIRE-TIME").Add(expireTimeMicroseconds);
+            Command statement = mutations.AddWrite("PUT", key).Add(value);
+            if (ttl != null) statement.Add("TTL").Add(GetMilliseconds(ttl.Value));
+            if (expireTimeMicroseconds != 0) statement.Add("EXPIRE-TIME").Add(expireTimeMicroseconds);
         }
 
         public void Delete(Bytes key)
         {
             using WriteScope scope = BeginWrite();
-            AddWrite("DELETE", key);
+            mutations.AddWrite("DELETE", key);
         }
 
         /// <summary>Removes the keys from start up to but excluding end, which must not be empty.</summary>
         public void DeleteRange(Bytes start, Bytes end)
         {
             using WriteScope scope = BeginWrite();
-            mutations.Add("DELETE-RANGE").Add(start).Add(end);
-            deletesRange = true;
+            mutations.AddRangeDelete(start, end);
         }
 
         /// <summary>
@@ -114,11 +113,11 @@ namespace Seqkv
         public void Add(Bytes key, long delta, long? minimum = null, long? maximum = null, bool clamp = false)
         {
             using WriteScope scope = BeginWrite();
-            AddWrite("ADD", key).Add(delta);
+            Command statement = mutations.AddWrite("ADD", key).Add(delta);
             hasAdd = true;
-            if (minimum != null) mutations.Add("MIN").Add(minimum.Value);
-            if (maximum != null) mutations.Add("MAX").Add(maximum.Value);
-            if (clamp) mutations.Add("CLAMP");
+            if (minimum != null) statement.Add("MIN").Add(minimum.Value);
+            if (maximum != null) statement.Add("MAX").Add(maximum.Value);
+            if (clamp) statement.Add("CLAMP");
         }
 
         /// <summary>
@@ -133,7 +132,7 @@ namespace Seqkv
             statement.Add(arguments.Length);
             foreach (Bytes argument in arguments) statement.Add(argument);
             using WriteScope scope = BeginWrite();
-            mutations.Add(statement);
+            script.Add(statement);
         }
 
         /// <summary>Fails the transaction unless key has version just before it. An absent key has version 0.</summary>
@@ -178,11 +177,7 @@ namespace Seqkv
             conditions.Add(condition);
         }
 
-        private Command AddWrite(string statement, Bytes key)
-        {
-            writtenKeys.Add(key.Memory.ToArray());
-            return mutations.Add(statement).Add(key);
-        }
+        private bool NeedsCommit => !(idempotency.IsEmpty && conditions.IsEmpty && script.IsEmpty && mutations.IsEmpty);
 
         private void ThrowUnlessUsable()
         {
@@ -190,17 +185,18 @@ namespace Seqkv
             if (readError != null) throw readError;
         }
 
-        /// <summary>The node checks the idempotency key and lays the mutations over the snapshot.</summary>
-        private async Task<Reply> ReadAsync(Command command, bool seesOwnWrites)
+        /// <summary>The node checks the idempotency key and lays those mutations over the snapshot.</summary>
+        private async Task<Reply> ReadAsync(Command command, List<int> mutationIndexes)
         {
             ThrowUnlessUsable();
             isReading = true;
             if (ReadVersion is long version) command.Add("READ-VERSION").Add(version);
             else command.Add(idempotency);
-            if (seesOwnWrites) command.Add(mutations);
+            mutations.Encode(mutationIndexes, command);
             Response response = await nodes.CallAsync(command, cancellation).ConfigureAwait(false);
             Reply reply = response.Reply;
-            readError ??= response.Error ?? (reply[0].Marker == ':' ? null : new OutcomeException(new Outcome(reply)));
+            readError ??= response.Error ??
+                (reply[0].Marker == ':' ? null : new OutcomeException(new Outcome(reply, mutationIndexes)));
             if (readError != null) throw readError;
             (ReadVersion, Id, isReading) = (ReadVersion ?? reply[0].Number, Id ?? reply[1].Text, false);
             return reply;
@@ -286,7 +282,7 @@ namespace Seqkv
             {
                 lock (writeLock) hasReturned = true;
             }
-            if (expiredKeys != null && idempotency.IsEmpty && conditions.IsEmpty && mutations.IsEmpty &&
+            if (expiredKeys != null && !NeedsCommit &&
                 await CheckExpiredAsync().ConfigureAwait(false) is SeqkvException expiryError)
             {
                 return (null, expiryError);
@@ -296,10 +292,11 @@ namespace Seqkv
 
         private async Task<Outcome> CommitAsync()
         {
-            if (idempotency.IsEmpty && conditions.IsEmpty && mutations.IsEmpty) return new Outcome(ReadVersion ?? 0);
+            if (!NeedsCommit) return new Outcome(ReadVersion ?? 0);
             Id ??= (await nodes.CallAsync(new Command().Add("SEQKV.NEWID"), cancellation).ConfigureAwait(false))
                 .GetReplyOrThrow().Text;
-            var commit = new Command().Add("SEQKV.COMMIT").Add(Id).Add(idempotency).Add(conditions).Add(mutations);
+            var commit = new Command().Add("SEQKV.COMMIT").Add(Id).Add(idempotency).Add(conditions).Add(script);
+            mutations.EncodeAll(commit);
             if (ReadVersion is long version) commit.Add("READ-VERSION").Add(version).Add(reads);
             try
             {

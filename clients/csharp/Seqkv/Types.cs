@@ -113,8 +113,8 @@ namespace Seqkv
     /// <summary>A failed script, or a condition or add by its Index among the conditions or the mutations.</summary>
     public sealed class Failure
     {
-        internal Failure(Reply reply) => (Reason, Index, Key, Version, Number) =
-            (reply[0].Text, (int)reply[1].Number, reply[2].Bytes, reply[3].Number, reply[4].Number);
+        internal Failure(Reply reply, int index) => (Reason, Index, Key, Version, Number) =
+            (reply[0].Text, index, reply[2].Bytes, reply[3].Number, reply[4].Number);
 
         public string Reason { get; }
         public int Index { get; }
@@ -134,13 +134,15 @@ namespace Seqkv
 
         internal Outcome(long readVersion) => (Status, Version) = (Status.Committed, readVersion);
 
-        internal Outcome(Reply reply)
+        /// <summary>A read numbers a failed add among the mutations that it has sent, at sentIndexes.</summary>
+        internal Outcome(Reply reply, List<int>? sentIndexes = null)
         {
             Status = (Status)Array.IndexOf(StatusNames, reply[0].Text);
             (TransactionId, Version, CommitTimeMicroseconds) = (reply[1].Text, reply[2].Number, reply[3].Number);
             AddResults = reply[4].Elements.ToDictionary(result => (int)result[0].Number, result => result[1].Number);
             Conflict = reply[5].IsNull ? null : new Conflict(reply[5]);
-            Failures = Array.ConvertAll(reply[6].Elements, failure => new Failure(failure));
+            Failures = Array.ConvertAll(reply[6].Elements, failure =>
+                new Failure(failure, sentIndexes?[(int)failure[1].Number] ?? (int)failure[1].Number));
             ScriptResult = reply.Elements.Length > 7 ? reply[7].Data : null;
         }
 

@@ -4,9 +4,11 @@ import threading
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
 from concurrent.futures import Future
+from dataclasses import replace
 from typing import Any
 
 from ._connection import Argument, encode_argument
+from ._mutations import MutationList
 from ._nodes import NodeSet, RefusedError, UnansweredError
 from ._reads import decode_items, decode_page, encode_keys, encode_scan
 from ._types import Error, Item, Outcome, OutcomeError, OutcomeUnknownError, Page, Status, decode_outcome
@@ -57,9 +59,8 @@ class Transaction:
         self._read_keys: dict[bytes, None] = {}
         self._read_ranges: list[Argument] = []
         self._conditions: list[Argument] = []
-        self._mutations: list[Argument] = []
-        self._written_keys: set[bytes] = set()
-        self._deletes_range = False
+        self._mutations = MutationList()
+        self._script: list[Argument] = []
         self._has_add = False
         self._error: Error | None = None
         self._read_lock = threading.Lock()
@@ -74,8 +75,7 @@ class Transaction:
     def get_many(self, keys: Iterable[bytes | str]) -> list[Item]:
         """Reads keys in one round trip. The transaction conflicts if another one writes any of them first."""
         encoded_keys = encode_keys(keys)
-        sees_own_writes = self._deletes_range or not self._written_keys.isdisjoint(encoded_keys)
-        reply = self._read(["SEQKV.READ", len(encoded_keys), *encoded_keys], sees_own_writes)
+        reply = self._read(["SEQKV.READ", len(encoded_keys), *encoded_keys], self._mutations.select_keys(encoded_keys))
         self._read_keys.update(dict.fromkeys(encoded_keys))
         items = decode_items(encoded_keys, reply)
         if len(reply) > 4:
@@ -95,7 +95,8 @@ class Transaction:
 
         The transaction conflicts if another one first writes into the range that the page covered.
         """
-        reply = self._read(encode_scan(prefix, start, end, limit, reverse), sees_own_writes=True)
+        mutation_indexes = self._mutations.select_scan(*encode_keys((prefix, start, end)))
+        reply = self._read(encode_scan(prefix, start, end, limit, reverse), mutation_indexes)
         page = decode_page(reply)
         if len(reply) > 7:
             self._record_expired(page.items, reply[7:])
@@ -117,8 +118,9 @@ class Transaction:
 
     def delete_range(self, start: bytes | str, end: bytes | str) -> None:
         """Removes the keys from `start` up to but excluding `end`, which must not be empty."""
-        self._append_statement(self._mutations, "DELETE-RANGE", start, end)
-        self._deletes_range = True
+        with self._write_lock:
+            self._check_running()
+            self._mutations.add_range_delete(encode_argument(start), encode_argument(end))
 
     def add(
         self,
@@ -155,7 +157,7 @@ class Transaction:
             raise TypeError(f"arguments is {arguments!r}, expected a collection")
         encoded_keys, encoded_arguments = encode_keys(keys), list(map(encode_argument, arguments))
         lists: list[Argument] = [len(encoded_keys), *encoded_keys, len(encoded_arguments), *encoded_arguments]
-        self._append_statement(self._mutations, "SCRIPT", source, *lists)
+        self._append_statement(self._script, "SCRIPT", source, *lists)
 
     def require_version(self, key: bytes | str, version: int) -> None:
         """Fails the transaction unless key has `version` just before it. An absent key has version 0."""
@@ -186,12 +188,12 @@ class Transaction:
         self._append_statement(self._conditions, *statement)
 
     def _write(self, statement: str, key: bytes | str, *arguments: Argument) -> None:
-        encoded_key = encode_argument(key)
-        self._append_statement(self._mutations, statement, encoded_key, *arguments)
-        self._written_keys.add(encoded_key)
+        with self._write_lock:
+            self._check_running()
+            self._mutations.add_write(statement, encode_argument(key), *arguments)
 
-    def _read(self, command: list[Argument], sees_own_writes: bool) -> Any:
-        """Sends a read. The node checks the idempotency key and lays the mutations over the snapshot."""
+    def _read(self, command: list[Argument], mutation_indexes: list[int]) -> Any:
+        """Sends a read. The node checks the idempotency key and lays those mutations over the snapshot."""
         self._check_running()
         if self._error is not None:
             raise self._error
@@ -201,9 +203,11 @@ class Transaction:
             raise self._error
         try:
             command += self._idempotency if self.read_version is None else ("READ-VERSION", self.read_version)
-            reply = self._nodes.call(command + self._mutations if sees_own_writes else command)
+            reply = self._nodes.call(command + self._mutations.encode(mutation_indexes))
             if not isinstance(reply[0], int):
-                raise OutcomeError(decode_outcome(reply))
+                outcome = decode_outcome(reply)
+                failures = [replace(failure, index=mutation_indexes[failure.index]) for failure in outcome.failures]
+                raise OutcomeError(replace(outcome, failures=failures))
             if self.read_version is None:
                 self.read_version, self.id = reply[0], reply[1].decode()
         except Error as error:
@@ -260,12 +264,14 @@ class Transaction:
             self._check_expired()
         if isinstance(self._error, OutcomeError):
             return self._error.outcome
-        if self._error is None and not (self._idempotency or self._conditions or self._mutations):
+        needs_commit = self._idempotency or self._conditions or self._script or self._mutations.statements
+        if self._error is None and not needs_commit:
             self._check_expired()
         return self._error or self._commit()
 
     def _commit(self) -> Outcome:
-        statements = self._idempotency + self._conditions + self._mutations
+        statements = self._idempotency + self._conditions + self._script
+        statements += self._mutations.encode(range(len(self._mutations.statements)))
         if not statements:
             return Outcome(Status.COMMITTED, version=self.read_version or 0)
         if self.read_version is not None:
