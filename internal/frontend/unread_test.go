@@ -212,6 +212,31 @@ func TestClosedRESPConnectionReleasesItsWatches(t *testing.T) {
 	require.Zero(t, database.watchCount.Load())
 }
 
+func TestWatchesShareALargeEvent(t *testing.T) {
+	cluster := seqkvtest.StartCluster(t)
+	session := startNode(t, cluster.DB, testBudgetBytes).gateway.NewSession(testToken, "")
+	var watchers []txn.Watcher
+	for range 3 {
+		watcher, err := session.Watch(t.Context(), txn.WatchRequest{})
+		require.NoError(t, err)
+		defer watcher.Close()
+		watchers = append(watchers, watcher)
+	}
+	put := txn.Mutation{Kind: txn.MutationPut, Key: []byte("a"), Value: make([]byte, txn.MaxValueBytes)}
+	_, err := cluster.DB.Commit(t.Context(), &txn.Transaction{ID: cluster.DB.NewID(), Mutations: []txn.Mutation{put}})
+	require.NoError(t, err)
+	valueAddresses := map[*byte]bool{}
+	for _, watcher := range watchers {
+		event := &txn.Event{}
+		for len(event.Changes) == 0 {
+			event, err = watcher.Next(t.Context())
+			require.NoError(t, err)
+		}
+		valueAddresses[&event.Changes[0].Value[0]] = true
+	}
+	require.Len(t, valueAddresses, 1)
+}
+
 // Every watch gets each transaction, so together they are sent many times the budget.
 func TestStalledWatchesAreBoundedAndLoseNoEvent(t *testing.T) {
 	const stalledCount, commitCount = 200, 8

@@ -37,6 +37,13 @@ type watchStream struct {
 // watchStreamKey is the context key of the *watchStream of a request.
 type watchStreamKey struct{}
 
+// Write implements http.ResponseWriter. data is an encoded copy of an event, which counts besides the event.
+func (w *watchStream) Write(data []byte) (int, error) {
+	w.Charge.Force(len(data))
+	defer w.Charge.Force(-len(data))
+	return w.httpCall.Write(data)
+}
+
 // Flush implements http.Flusher.
 func (w *watchStream) Flush() {
 	if !w.hasMore {

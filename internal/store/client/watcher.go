@@ -21,6 +21,8 @@ const (
 	windowGrowthTime = time.Second
 )
 
+const minSharedEventBytes = 32 << 10
+
 // watcher implements txn.Watcher. watchSet.mutex guards it.
 type watcher struct {
 	client   *Client
@@ -74,13 +76,25 @@ func (w *watcher) addEvent(encoded []byte) error {
 				return err
 			}
 		}
-		// The copy keeps a stalled watch from retaining the frames of the others.
-		w.queue, w.queuedBytes = append(w.queue, bytes.Clone(encoded)), w.queuedBytes+int64(len(encoded))
+		w.queue, w.queuedBytes = append(w.queue, w.copyEvent(encoded)), w.queuedBytes+int64(len(encoded))
 	}
 	w.version, w.hasProgress = version, isMark
 	w.client.config.Endpoint.Confirmed.ObserveVersion(version)
 	wakeup.Notify(w.changed)
 	return nil
+}
+
+// copyEvent keeps a stalled watch from retaining the frames of the others. The watches of a listener, which have a
+// reservation and only encode their events, share one copy of a large event.
+func (w *watcher) copyEvent(encoded []byte) []byte {
+	if w.reservation == nil || len(encoded) < minSharedEventBytes {
+		return bytes.Clone(encoded)
+	}
+	shared := &w.client.watches.sharedEvent
+	if !bytes.Equal(*shared, encoded) {
+		*shared = bytes.Clone(encoded)
+	}
+	return *shared
 }
 
 // getQueuedBytes returns the memory of encoded as an element of a queue.

@@ -24,10 +24,13 @@ type watchSet struct {
 	stop context.CancelFunc
 	// conn is nil unless every watcher has been sent on it.
 	conn *wire.Conn
+	// sharedEvent is the last event that watcher.copyEvent has shared.
+	sharedEvent []byte
 }
 
 // Watch starts a watch, which resumes by itself on another store process after a failure. If ctx has a
-// budget.Reservation, the watch ends with txn.ErrOverloaded at the first event that does not fit it.
+// budget.Reservation, the watch ends with txn.ErrOverloaded at the first event that does not fit it, and
+// the caller must not modify its events.
 func (c *Client) Watch(ctx context.Context, request txn.WatchRequest) (txn.Watcher, error) {
 	keyRange, err := request.GetRange()
 	if err != nil {
@@ -81,7 +84,7 @@ func (s *watchSet) removeWatcher(w *watcher, err error) {
 	delete(s.watchers, w.id)
 	if len(s.watchers) == 0 {
 		s.stop()
-		s.conn = nil
+		s.conn, s.sharedEvent = nil, nil
 	} else if s.conn != nil {
 		s.conn.Send(wire.Frame{Type: store.TypeWatchCancel, RequestID: w.id}, nil)
 	}
