@@ -89,10 +89,11 @@ func (p Policy) checkBrowserRequest(request *http.Request) *txn.Error {
 // WriteRefusal answers a plain HTTP request with an error of Authorize or of the connection limit.
 func WriteRefusal(writer http.ResponseWriter, err *txn.Error) {
 	status := http.StatusForbidden
-	if err.Code == txn.CodeUnauthenticated {
+	switch err.Code {
+	case txn.CodeUnauthenticated:
 		status = http.StatusUnauthorized
 		writer.Header().Set("WWW-Authenticate", "Bearer")
-	} else if err.Code == txn.CodeResourceExhausted {
+	case txn.CodeResourceExhausted:
 		status = http.StatusTooManyRequests
 	}
 	http.Error(writer, err.Message, status)
