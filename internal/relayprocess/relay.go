@@ -61,6 +61,11 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) error {
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	tasks.Go(func() { r.endpoint.Serve(serveContext, listener) })
+	if shared, err := wire.ListenShared(listener.Addr()); err == nil {
+		tasks.Go(func() { r.endpoint.Serve(serveContext, shared) })
+	} else if !errors.Is(err, errors.ErrUnsupported) {
+		slog.Warn("the relay cannot offer shared memory to its nodes", "error", err)
+	}
 	if err := r.stores.Start(ctx); ctx.Err() != nil {
 		r.stores.Close()
 		return nil

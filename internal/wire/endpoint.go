@@ -158,18 +158,22 @@ func (c *Conn) receiveHello(local *pb.Hello) error {
 
 // Dial connects to service at address. ctx limits the handshake, not the connection.
 func (e *Endpoint) Dial(ctx context.Context, address, service string) (*Conn, error) {
-	return e.dialService(ctx, address, service, e.ClientTLS)
+	return e.dialService(ctx, nil, address, service, e.ClientTLS)
 }
 
-// DialRelay is Dial for the relay of a host, which may have a node certificate.
+// DialRelay is Dial for the relay of a host, which may have a node certificate. It prefers shared memory to TCP.
 func (e *Endpoint) DialRelay(ctx context.Context, address, service string) (*Conn, error) {
-	return e.dialService(ctx, address, service, cmp.Or(e.RelayTLS, e.ClientTLS))
+	return e.dialService(ctx, dialShared(ctx, address), address, service, cmp.Or(e.RelayTLS, e.ClientTLS))
 }
 
-func (e *Endpoint) dialService(ctx context.Context, address, service string, clientTLS *tls.Config) (*Conn, error) {
-	raw, err := (&net.Dialer{Timeout: timing.RequestTimeout}).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
+// dialService makes the handshake on raw, or on a new TCP connection if that is nil.
+func (e *Endpoint) dialService(
+	ctx context.Context, raw net.Conn, address, service string, clientTLS *tls.Config,
+) (_ *Conn, err error) {
+	if raw == nil {
+		if raw, err = (&net.Dialer{Timeout: timing.RequestTimeout}).DialContext(ctx, "tcp", address); err != nil {
+			return nil, err
+		}
 	}
 	socket := newSocket(raw)
 	var stream net.Conn = socket

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"net/http/httptest"
@@ -19,7 +20,7 @@ func startPolledEcho(t *testing.T, server *Endpoint, accepted chan<- *Conn) stri
 	poller, err := NewPoller(func() {})
 	require.NoError(t, err)
 	go poller.Run(t.Context())
-	return startEndpoint(t, server, func(conn *Conn) {
+	address := startEndpoint(t, server, func(conn *Conn) {
 		echo := func(frame Frame) {
 			frame.Type = TypeReply
 			conn.Send(frame, nil)
@@ -32,6 +33,8 @@ func startPolledEcho(t *testing.T, server *Endpoint, accepted chan<- *Conn) stri
 			accepted <- conn
 		}
 	})
+	serveShared(t, server, address)
+	return address
 }
 
 func callEcho(t *testing.T, caller *Caller, size int) error {
@@ -58,9 +61,14 @@ func TestPollerKeepsFramesIntact(t *testing.T) {
 			address := startPolledEcho(t, endpoint, closed)
 			var calls errgroup.Group
 			var callers []*Caller
-			for range connectionCount {
-				conn, err := endpoint.Dial(t.Context(), address, "test")
+			for index := range connectionCount {
+				dial := endpoint.Dial
+				if index%2 == 1 {
+					dial = endpoint.DialRelay
+				}
+				conn, err := dial(t.Context(), address, "test")
 				require.NoError(t, err)
+				require.Equal(t, index%2 == 1, conn.socket.raw.shared != nil)
 				caller := NewCaller(conn, nil)
 				callers = append(callers, caller)
 				require.NoError(t, callEcho(t, caller, 1))
@@ -83,9 +91,14 @@ func TestPollerKeepsFramesIntact(t *testing.T) {
 }
 
 func TestPollerIsNotDelayedByPeerThatStops(t *testing.T) {
+	t.Run("tcp", func(t *testing.T) { testPeerThatStops(t, new(Endpoint).Dial) })
+	t.Run("shared", func(t *testing.T) { testPeerThatStops(t, new(Endpoint).DialRelay) })
+}
+
+func testPeerThatStops(t *testing.T, dial func(ctx context.Context, address, service string) (*Conn, error)) {
 	closed := make(chan *Conn, 2)
 	address := startPolledEcho(t, &Endpoint{}, closed)
-	stopped, err := new(Endpoint).Dial(t.Context(), address, "test")
+	stopped, err := dial(t.Context(), address, "test")
 	require.NoError(t, err)
 	defer stopped.Close()
 	// This peer reads no reply, and then stops within a frame.
@@ -97,7 +110,7 @@ func TestPollerIsNotDelayedByPeerThatStops(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, stopped.socket.waitForBacklog(t.Context(), 0))
 
-	conn, err := new(Endpoint).Dial(t.Context(), address, "test")
+	conn, err := dial(t.Context(), address, "test")
 	require.NoError(t, err)
 	caller := NewCaller(conn, nil)
 	defer caller.Close()

@@ -5,6 +5,7 @@ package wire
 import (
 	"context"
 	"errors"
+	"time"
 )
 
 // Poller exists on Linux only. Elsewhere each connection keeps its own goroutine.
@@ -15,6 +16,9 @@ func NewPoller(func()) (*Poller, error) { return nil, errors.ErrUnsupported }
 
 // Receive returns errors.ErrUnsupported.
 func (*Poller) Receive(*Conn, func(Frame)) error { return errors.ErrUnsupported }
+
+// SetRoundInterval has no effect.
+func (*Poller) SetRoundInterval(time.Duration) {}
 
 // Run returns at once.
 func (*Poller) Run(context.Context) {}

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/seqkv/seqkv/internal/wire/shmconn"
 )
 
 // maxRawBytes limits one raw system call, during which the scheduler cannot preempt the goroutine.
@@ -21,6 +23,8 @@ type rawIO struct {
 	conn          net.Conn
 	raw           syscall.RawConn
 	read, written transfer
+	// shared is conn if that is shared memory. raw is then nil.
+	shared *shmconn.Conn
 	// With isPolled, a read never waits, and is attempted only while readBudget is positive.
 	isPolled   bool
 	readBudget int
@@ -45,6 +49,7 @@ func (t *transfer) call(number, descriptor, flags uintptr) {
 
 func newRawIO(conn net.Conn) *rawIO {
 	r := &rawIO{conn: conn}
+	r.shared, _ = conn.(*shmconn.Conn)
 	if provider, ok := conn.(syscall.Conn); ok {
 		r.raw, _ = provider.SyscallConn()
 	}
@@ -61,11 +66,17 @@ func newRawIO(conn net.Conn) *rawIO {
 
 // Read implements io.Reader for one goroutine at a time.
 func (r *rawIO) Read(data []byte) (int, error) {
-	if r.raw == nil || len(data) == 0 {
+	switch {
+	case len(data) == 0 || (r.raw == nil && !r.isPolled):
 		return r.conn.Read(data)
-	}
-	if r.isPolled && r.readBudget <= 0 {
+	case r.isPolled && r.readBudget <= 0:
 		return 0, errWouldBlock
+	case r.shared != nil:
+		count, err := r.shared.ReadNonblocking(data)
+		if r.readBudget -= count; count == 0 && err == nil {
+			err = errWouldBlock
+		}
+		return count, err
 	}
 	r.read.data = data
 	err := r.raw.Read(r.read.attempt)
@@ -92,7 +103,9 @@ func (r *rawIO) Read(data []byte) (int, error) {
 // counts as zero bytes; the blocking write that follows reports it. One goroutine at a time may
 // call it.
 func (r *rawIO) writeNonblocking(data []byte) int {
-	if r.raw == nil || len(data) == 0 {
+	if r.shared != nil {
+		return r.shared.WriteNonblocking(data)
+	} else if r.raw == nil || len(data) == 0 {
 		return 0
 	}
 	r.written.data, r.written.count = data, 0
@@ -114,19 +127,24 @@ func (f polledFile) Close() error {
 }
 
 // detach moves s out of the runtime's network poller, which would otherwise wake a thread for each
-// packet. Only the reading goroutine may call it. After an error s is unchanged.
-func (s *socket) detach() error {
+// packet. Only the reading goroutine may call it. It returns the descriptor to watch. After an error s is unchanged.
+func (s *socket) detach() (syscall.RawConn, error) {
+	if shared := s.raw.shared; shared != nil {
+		// It has packets only when the Poller asks for them.
+		s.raw.isPolled, s.raw.readBudget = true, 0
+		return shared.GetWakeupSocket(), nil
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.raw.raw == nil || s.backlogBytes > 0 {
-		return errors.ErrUnsupported
+		return nil, errors.ErrUnsupported
 	}
 	var duplicate int
 	var err error
 	if controlErr := s.raw.raw.Control(func(descriptor uintptr) {
 		duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
 	}); controlErr != nil || err != nil {
-		return errors.Join(controlErr, err)
+		return nil, errors.Join(controlErr, err)
 	}
 	_ = s.Conn.Close()
 	// Neither call fails for an open descriptor.
@@ -134,5 +152,5 @@ func (s *socket) detach() error {
 	file := os.NewFile(uintptr(duplicate), "socket")
 	s.raw.raw, _ = file.SyscallConn()
 	s.raw.isPolled, s.raw.readBudget, s.output = true, 0, polledFile{File: file, raw: s.raw.raw}
-	return nil
+	return s.raw.raw, nil
 }

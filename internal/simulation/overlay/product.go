@@ -19,7 +19,9 @@ var (
 )
 
 // replacedFiles, in internal/wire, give way to wireSource.
-var replacedFiles = []string{"poller_linux.go", "poller_other.go", "rawio_linux.go", "rawio_other.go"}
+var replacedFiles = []string{
+	"poller_linux.go", "poller_other.go", "rawio_linux.go", "rawio_other.go", "sharedmemory_linux.go", "sharedmemory_other.go",
+}
 
 // initialVersionPatch lets a layout start at an earlier cluster version, as after an upgrade.
 var initialVersionPatch = Patch{

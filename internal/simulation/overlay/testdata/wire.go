@@ -1,4 +1,4 @@
-// This file is added to package wire. It replaces the system calls of Poller and rawIO.
+// This file is added to package wire. It replaces the system calls of Poller and rawIO, and has no shared memory.
 
 package wire
 
@@ -34,6 +34,8 @@ func NewPoller(finishRound func()) (*Poller, error) {
 	}
 	return &Poller{finishRound: finishRound, hasFrames: make(chan struct{}, 1), conns: make(map[*Conn]bool)}, nil
 }
+
+func (*Poller) SetRoundInterval(time.Duration) {}
 
 // runLocked reports whether p was open, and so task has run.
 func (p *Poller) runLocked(task func()) bool {
@@ -72,6 +74,10 @@ func (p *Poller) Run(ctx context.Context) {
 		}
 	})
 }
+
+func ListenShared(net.Addr) (net.Listener, error) { return nil, errors.ErrUnsupported }
+
+func dialShared(context.Context, string) net.Conn { return nil }
 
 type rawIO struct{ net.Conn }
 
