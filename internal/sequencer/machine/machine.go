@@ -173,7 +173,7 @@ func (m *Machine) startFrom(state *pb.State) {
 func (m *Machine) discardState() {
 	m.stopFollowing()
 	m.queue.close()
-	m.batches, m.resolvedCount = nil, 0
+	m.batches, m.resolvedCount, m.detachedReads = nil, 0, nil
 	if m.resolver != nil {
 		m.resolver.Close()
 		m.resolver = nil

@@ -10,7 +10,6 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -31,18 +30,17 @@ func GetBufferBytes(limits resolver.Limits) int64 {
 // pendingBatch is a batch that is cut and not acknowledged.
 type pendingBatch struct {
 	*resolver.Batch
-	spans    []*pb.Span
-	guard    *pb.Guard
-	prefetch prefetchState
-	// prefetchDuration is the time that the reads of the batch have taken.
-	prefetchDuration time.Duration
-	// stageStart is when the prefetch was sent or failed, or when the commit was sent.
-	stageStart time.Duration
+	spans []*pb.Span
+	guard *pb.Guard
+	prefetchProgress
+	// waitingCount and readyCount are the last result of Resolver.CountWaiting.
+	waitingCount, readyCount int
 }
 
 // pipeline is the part of a Machine that cuts, resolves, commits and publishes batches.
 type pipeline struct {
 	backgroundReader
+	detachedReader
 	// batches[i] has sequence acknowledgedSequence+1+i. The first resolvedCount are in flight.
 	batches              []pendingBatch
 	resolvedCount        int
@@ -97,10 +95,13 @@ func (m *Machine) advancePipeline() {
 		m.requestStep()
 	}
 	for index := m.resolvedCount; index < len(m.batches); index++ {
-		if b := &m.batches[index]; b.prefetch == prefetchFailed && m.hasReached(b.stageStart+timing.TickInterval) {
-			b.prefetchDuration += m.now.Monotonic - b.stageStart
+		if m.isRetryDue(&m.batches[index].prefetchProgress) {
 			m.continuePrefetch(index)
 		}
+	}
+	m.advanceDetachedReads()
+	if m.phase == PhaseHolding && m.resolvedCount < len(m.batches) && m.batches[m.resolvedCount].prefetch != prefetchDone {
+		m.detachReads()
 	}
 	if m.resolvedCount < len(m.batches) && m.batches[m.resolvedCount].prefetch == prefetchDone {
 		m.resolveBatch()
@@ -192,6 +193,7 @@ func (e CommitEvent) applyTo(m *Machine) {
 		countEntries(b.Batch)
 		if b.Len() > 0 {
 			m.pacer.ObserveRoundTrip(m.now.Monotonic - b.stageStart)
+			updateMean(&m.meanCommitDuration, m.now.Monotonic-b.stageStart)
 			commitSeconds.Observe((m.now.Monotonic - b.stageStart).Seconds())
 		}
 		if m.queue.guard == b.guard {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -18,17 +19,57 @@ const (
 	prefetchFailed
 )
 
+// prefetchProgress belongs to a batch or to a detached read.
+type prefetchProgress struct {
+	prefetch prefetchState
+	// prefetchDuration is the time that the reads have taken.
+	prefetchDuration time.Duration
+	// stageStart is when the prefetch was sent or failed, or when the commit was sent.
+	stageStart time.Duration
+}
+
 // getPrefetchTimeout limits the time of all reads of one batch. An entry does not show the size of the values
 // that it refers to, so only a timeout lets the holder decide every batch within its lease.
 func (m *Machine) getPrefetchTimeout() time.Duration { return min(m.leaseDuration/2, txn.MaxQueueWait) }
 
 func (m *Machine) startPrefetch(index int, requests []*pb.ReadRequest) {
 	b := &m.batches[index]
-	b.prefetch, b.stageStart = prefetchDone, m.now.Monotonic
+	m.startRead(&b.prefetchProgress, m.acknowledgedSequence+1+uint64(index), requests)
+	b.waitingCount, b.readyCount = m.resolver.CountWaiting(b.Batch)
+}
+
+func (m *Machine) startRead(p *prefetchProgress, sequence uint64, requests []*pb.ReadRequest) {
+	p.prefetch, p.stageStart = prefetchDone, m.now.Monotonic
 	if requests != nil {
-		b.prefetch = prefetchPending
-		m.environment.Read(m.acknowledgedSequence+1+uint64(index), requests, m.getPrefetchTimeout()-b.prefetchDuration)
+		p.prefetch = prefetchPending
+		m.environment.Read(sequence, requests, m.getPrefetchTimeout()-p.prefetchDuration)
 	}
+}
+
+// finishRead records e, for which the resolver has returned err, and reports whether it has succeeded.
+func (m *Machine) finishRead(p *prefetchProgress, e ReadEvent, err error) bool {
+	duration := m.now.Monotonic - p.stageStart
+	prefetchSeconds.Observe(duration.Seconds())
+	updateMean(&m.meanReadDuration, duration)
+	p.prefetchDuration += duration
+	if slices.ContainsFunc(e.Results, func(result *pb.ReadResult) bool { return result.Error == nil }) {
+		m.firstReadTimeout = 0
+	}
+	if err != nil {
+		p.prefetch, p.stageStart = prefetchFailed, m.now.Monotonic
+		prefetchFailures.Inc()
+		slog.Debug("prefetch failed", "sequence", e.Sequence, "error", err)
+	}
+	return err == nil
+}
+
+// isRetryDue reports whether the read of p has failed and its pause has ended, which it then adds to the duration.
+func (m *Machine) isRetryDue(p *prefetchProgress) bool {
+	if p.prefetch != prefetchFailed || !m.hasReached(p.stageStart+timing.TickInterval) {
+		return false
+	}
+	p.prefetchDuration += m.now.Monotonic - p.stageStart
+	return true
 }
 
 // continuePrefetch starts the next reads of m.batches[index], if it needs any and has time left.
@@ -76,20 +117,11 @@ func (e ReadEvent) applyTo(m *Machine) {
 		return
 	}
 	index := e.Sequence - m.acknowledgedSequence - 1
-	if m.phase >= PhaseVacating || index >= uint64(len(m.batches)) || m.batches[index].prefetch != prefetchPending {
+	if m.phase >= PhaseVacating || m.supplyDetachedRead(e) || index >= uint64(len(m.batches)) ||
+		m.batches[index].prefetch != prefetchPending {
 		return
 	}
-	b := &m.batches[index]
-	prefetchSeconds.Observe((m.now.Monotonic - b.stageStart).Seconds())
-	b.prefetchDuration += m.now.Monotonic - b.stageStart
-	if slices.ContainsFunc(e.Results, func(result *pb.ReadResult) bool { return result.Error == nil }) {
-		m.firstReadTimeout = 0
+	if b := &m.batches[index]; m.finishRead(&b.prefetchProgress, e, m.resolver.Supply(b.Batch, e.Results)) {
+		m.continuePrefetch(int(index))
 	}
-	if err := m.resolver.Supply(b.Batch, e.Results); err != nil {
-		b.prefetch, b.stageStart = prefetchFailed, m.now.Monotonic
-		prefetchFailures.Inc()
-		slog.Debug("prefetch failed", "sequence", e.Sequence, "error", err)
-		return
-	}
-	m.continuePrefetch(int(index))
 }

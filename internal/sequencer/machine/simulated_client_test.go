@@ -20,8 +20,10 @@ type retryingClient struct {
 	origin                    uint64
 	readKeys, writeKeys       [][]byte
 	readRanges, deletedRanges []txn.Range
-	entry                     txn.Entry
-	attemptCount              int
+	// absentKeys has the keys of its conditions.
+	absentKeys   [][]byte
+	entry        txn.Entry
+	attemptCount int
 	// stopsAfterConflict makes the first verdict the last.
 	stopsAfterConflict bool
 	// functionDuration is the time between the read and the commit of an attempt.
@@ -65,6 +67,9 @@ func (c *retryingClient) startAttempt() {
 		}
 		for _, key := range c.writeKeys {
 			t.Mutations = append(t.Mutations, txn.Mutation{Kind: txn.MutationPut, Key: key})
+		}
+		for _, key := range c.absentKeys {
+			t.Conditions = append(t.Conditions, txn.Condition{Kind: txn.ConditionAbsent, Key: key})
 		}
 		for _, deleted := range c.deletedRanges {
 			t.Mutations = append(t.Mutations,

@@ -57,6 +57,9 @@ type simulation struct {
 	faultPercent     int
 	maxDelay         time.Duration
 	storePausedUntil time.Duration
+	// keyReadDuration is the time that the store needs for a read of keys, and one with unreadableKey fails.
+	keyReadDuration time.Duration
+	unreadableKey   []byte
 	// clockOffset is the sum of the jumps of cluster time.
 	clockOffset   time.Duration
 	lastClockJump time.Duration

@@ -1,8 +1,10 @@
 package machine_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -123,6 +125,8 @@ type session struct {
 	stepID         int
 	immediateSteps int
 	commitLink     time.Duration
+	// outstandingReads has the requests whose results the Machine has not received.
+	outstandingReads []*pb.ReadRequest
 	// windowFloor is the version at which the conflict window of the Machine started.
 	windowFloor uint64
 }
@@ -203,6 +207,7 @@ func (s *session) Update(update *pb.Update) {
 // Commit may repeat batch, or report an unknown result before batch is applied or lost.
 func (s *session) Commit(batch *pb.Batch) {
 	sendTime, floor := s.now, s.windowFloor
+	s.store.ObserveSend(batch, s.outstandingReads)
 	isInDoubt := s.drawFault() && s.random.IntN(20) == 0
 	if isInDoubt {
 		s.store.Coverage["batch in doubt"]++
@@ -225,18 +230,29 @@ func (s *session) Commit(batch *pb.Batch) {
 
 // Read answers from any snapshot that a request allows.
 func (s *session) Read(sequence uint64, requests []*pb.ReadRequest, _ time.Duration) {
+	s.outstandingReads = append(s.outstandingReads, requests...)
 	s.send(nil, func() {
 		var results []*pb.ReadResult
+		finishTime := s.now
 		for _, request := range requests {
 			result := s.store.Read(request,
 				*request.MinSequence+s.random.Uint64N(s.store.State.Sequence-*request.MinSequence+1))
-			if s.drawFault() {
+			if len(request.Keys) > 0 {
+				finishTime = s.now + s.keyReadDuration
+			}
+			isUnreadable := slices.ContainsFunc(request.Keys, func(key []byte) bool { return bytes.Equal(key, s.unreadableKey) })
+			if s.drawFault() || isUnreadable {
 				s.store.Coverage["failed prefetch"]++
 				result = s.store.FailRead(request, txn.ErrUnavailable)
 			}
 			results = append(results, result)
 		}
-		s.reply(nil, machine.ReadEvent{Sequence: sequence, Results: results})
+		s.transmit(nil, max(finishTime, s.receiveBlockedUntil, s.pausedUntil), func() {
+			s.outstandingReads = slices.DeleteFunc(s.outstandingReads, func(request *pb.ReadRequest) bool {
+				return slices.Contains(requests, request)
+			})
+			s.post(machine.ReadEvent{Sequence: sequence, Results: results})
+		})
 	})
 }
 

@@ -145,7 +145,8 @@ func TestSimulationWithPlannedRestarts(t *testing.T) {
 				s.fail(fmt.Errorf("deferred transaction %s got neither an outcome nor a request to resend", id))
 			}
 		}
-		if s.verdictCount+coverage["deferred"] != s.entryCount || s.maxQueueWait >= plannedStallLimit ||
+		if s.verdictCount+coverage["deferred"]+coverage["waited for outcome"] != s.entryCount ||
+			s.maxQueueWait >= plannedStallLimit ||
 			coverage["fenced batch"]+coverage["cold takeover"] > 0 {
 			s.fail(fmt.Errorf("%d verdicts for %d entries, longest queue wait %s, cases %v", s.verdictCount,
 				s.entryCount, s.maxQueueWait, coverage))

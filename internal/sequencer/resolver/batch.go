@@ -128,6 +128,7 @@ func (b *Batch) addOperands(it *item) {
 	if t.Script != nil {
 		b.addScriptOperands(it)
 	}
+	it.endOperand = len(b.operands)
 }
 
 func (b *Batch) addOperand(owner *item, o operand) {

@@ -96,8 +96,14 @@ func (r *benchmarkRun) runBatch(b *testing.B) {
 	}
 	r.decodeTime += time.Since(decodeStart)
 	if requests := r.resolver.Prepare(batch); requests != nil {
-		require.NoError(b, r.resolver.Supply(batch, answerAbsent(requests, lastVersion)))
+		r.resolver.CountWaiting(batch)
+		readStart := time.Now()
+		results := answerAbsent(requests, lastVersion)
+		r.decodeTime += time.Since(readStart)
+		require.NoError(b, r.resolver.Supply(batch, results))
+		require.Empty(b, r.resolver.PlanPrefetch(batch))
 	}
+	r.resolver.CountWaiting(batch)
 	if r.resolver.IsStale(batch) || batch.MalformedCount > 0 {
 		b.Fatal("batch is stale or malformed")
 	}
@@ -117,6 +123,7 @@ func BenchmarkResolve(b *testing.B) {
 		{"hotkey", (*workload).drawHotKey, 60_000, fresh},
 		{"inventory", (*workload).drawInventory, 60_000, fresh},
 		{"inventory-old-reads", (*workload).drawInventory, 60_000, old},
+		{"conditions", (*workload).drawConditions, 180_000, 0},
 		{"bulk-load", (*workload).drawBulkLoad, 2000, 0},
 	}
 	for _, operationCount := range []int{100, 1000, 10_000} {

@@ -91,8 +91,10 @@ func (b *Batch) supplyOutcomes(outcomes [][]byte) error {
 	return nil
 }
 
-func containsID(sortedIDs [][]byte, it *item) bool {
-	_, isFound := slices.BinarySearchFunc(sortedIDs, it.transaction.ID[:], bytes.Compare)
+func containsID(sortedIDs [][]byte, it *item) bool { return hasID(sortedIDs, it.transaction.ID) }
+
+func hasID(sortedIDs [][]byte, id txn.ID) bool {
+	_, isFound := slices.BinarySearchFunc(sortedIDs, id[:], bytes.Compare)
 	return isFound
 }
 

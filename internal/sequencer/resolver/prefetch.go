@@ -54,6 +54,7 @@ func (r *Resolver) Prepare(b *Batch) []*pb.ReadRequest {
 		if it.isNew = r.ids.insert(it.transaction.ID, it.idHash); !it.isNew {
 			b.earlierOutcomes[it.transaction.ID] = nil
 			r.backgroundReads.attachRead(it, r.clusterTime)
+			r.attachOperands(b, it)
 		}
 		// The entry may be the one that stopped the previous holder, so nothing is read for it.
 		it.isAborted = it.isAborted || isOverdue(it.enqueueTime, r.clusterTime)

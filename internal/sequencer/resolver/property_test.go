@@ -51,13 +51,19 @@ type propertyRun struct {
 	// A batch moves from prepared to resolved to committed.
 	prepared, resolved, committed []*pipelinedBatch
 	// addressees has every acknowledged entry, and unanswered the resolve time of those without a verdict.
-	addressees map[waiterKey]bool
+	addressees map[waiterKey]txn.Entry
 	unanswered map[waiterKey]time.Duration
 	// mayHaveLongQueue says that this holder has had enough entries without a verdict for a long queue.
 	mayHaveLongQueue bool
 	// deadlineResults is read from the store at some step, and supplied at a later one.
 	deadlineResults []*pb.ReadResult
+	detachedReads   []*detachedRead
+	// lastDetachedTime is the last time at which detachedReads was not empty, if hasDetached is set.
+	lastDetachedTime time.Duration
+	hasDetached      bool
 }
+
+type propertyOptions struct{ hasDeadlines, hasTimeouts, hasScripts, detachesReads bool }
 
 func (r *propertyRun) getClusterTime() int64 { return sequencertest.StartTime + r.now.Microseconds() }
 
@@ -218,11 +224,11 @@ func (r *propertyRun) acknowledge() error {
 		if _, exists := r.unanswered[waiterKey{entry.Origin(), entry.ID()}]; !exists {
 			r.unanswered[waiterKey{entry.Origin(), entry.ID()}] = resolveTime
 		}
-		r.addressees[waiterKey{entry.Origin(), entry.ID()}] = true
+		r.addressees[waiterKey{entry.Origin(), entry.ID()}] = entry
 	}
 	for _, verdict := range b.Verdicts {
 		key := waiterKey{verdict.Origin, verdict.Record.ID()}
-		if !r.addressees[key] {
+		if r.addressees[key] == nil {
 			return fmt.Errorf("origin %d got a verdict for transaction %s, which it did not send", key.origin, key.id)
 		}
 		status := verdict.Record.Status()
@@ -234,6 +240,16 @@ func (r *propertyRun) acknowledge() error {
 			return err
 		}
 		delete(r.unanswered, key)
+	}
+	r.holder.Acknowledge()
+	if err := r.takeDetachedVerdicts(); err != nil {
+		return err
+	}
+	// A read may take any time, so the wait for a verdict counts from the end of the last one.
+	for key := range r.unanswered {
+		if r.hasDetached && resolveTime <= r.lastDetachedTime {
+			r.unanswered[key] = r.now
+		}
 	}
 	const longQueueLength = 32
 	maxDelay := reservation.MaxDelay
@@ -247,7 +263,6 @@ func (r *propertyRun) acknowledge() error {
 				key.origin, resolveTime-since)
 		}
 	}
-	r.holder.Acknowledge()
 	return nil
 }
 
@@ -257,12 +272,13 @@ func (r *propertyRun) failOver() {
 	r.store.MaxFloor = max(r.store.MaxFloor, r.standbyFloor)
 	r.holder, r.standby = r.standby, resolver.New(r.limits, r.store.State, r.random.Uint64())
 	r.standbyFloor, r.cursor = r.store.State.Version, store.GetCursor(r.store.State, 0)
-	r.prepared, r.resolved, r.committed, r.deadlineResults = nil, nil, nil, nil
+	r.prepared, r.resolved, r.committed, r.deadlineResults, r.detachedReads = nil, nil, nil, nil, nil
 	clear(r.unanswered)
 	r.mayHaveLongQueue = false
 }
 
-func runProperty(seed uint64, hasDeadlines, hasTimeouts, hasScripts bool) (map[string]int, error) {
+func runProperty(seed uint64, options propertyOptions) (map[string]int, error) {
+	hasDeadlines, hasScripts := options.hasDeadlines, options.hasScripts
 	random := sequencertest.NewRandom(seed)
 	isWindowSmall := seed%3 == 0
 	r := &propertyRun{
@@ -278,7 +294,7 @@ func runProperty(seed uint64, hasDeadlines, hasTimeouts, hasScripts bool) (map[s
 	if seed%5 < 3 {
 		r.store.State.ClusterVersion = wire.MaxVersion
 	}
-	r.addressees, r.unanswered = map[waiterKey]bool{}, map[waiterKey]time.Duration{}
+	r.addressees, r.unanswered = map[waiterKey]txn.Entry{}, map[waiterKey]time.Duration{}
 	r.generator = sequencertest.NewGenerator(random, r.store)
 	r.holder, r.standby = resolver.New(r.limits, r.store.State, seed), resolver.New(r.limits, r.store.State, seed+1)
 	defer func() { r.holder.Close(); r.standby.Close() }()
@@ -287,7 +303,10 @@ func runProperty(seed uint64, hasDeadlines, hasTimeouts, hasScripts bool) (map[s
 	if hasDeadlines {
 		steps = append(steps, slices.Repeat([]func() error{r.loadDeadlines}, random.IntN(8))...)
 	}
-	if hasTimeouts {
+	if options.detachesReads {
+		steps = append(steps, r.detach, r.advanceDetachedRead, r.advanceDetachedRead, r.commit, r.acknowledge)
+	}
+	if options.hasTimeouts {
 		r.store.PrefetchTimeout, r.store.State.ClusterVersion = time.Millisecond, wire.MaxVersion
 		steps = append(steps, r.abandon)
 	}
@@ -299,6 +318,9 @@ func runProperty(seed uint64, hasDeadlines, hasTimeouts, hasScripts bool) (map[s
 			r.now += time.Duration(random.Int64N(int64(5 * time.Second)))
 		default:
 			r.now += time.Duration(random.Int64N(int64(time.Millisecond)))
+		}
+		if len(r.detachedReads) > 0 {
+			r.lastDetachedTime, r.hasDetached = r.now, true
 		}
 		if err := steps[random.IntN(len(steps))](); err != nil {
 			return nil, fmt.Errorf("limits %+v, depth %d: %w", r.limits, r.depth, err)
@@ -324,7 +346,7 @@ func TestPipelineEqualsSerialExecution(t *testing.T) {
 		expectedCases = append(expectedCases, fmt.Sprintf("failure %d", reason))
 	}
 	sequencertest.RunSeeds(t, 200, expectedCases, func(seed uint64) (map[string]int, error) {
-		return runProperty(seed, false, false, false)
+		return runProperty(seed, propertyOptions{})
 	})
 }
 
@@ -335,7 +357,7 @@ func TestPipelineEqualsSerialExecutionWithDeadlines(t *testing.T) {
 		"expired key", "add keeps deadline", "outcome during expiry backlog", "range checked for expired keys",
 	}
 	sequencertest.RunSeeds(t, 600, expectedCases, func(seed uint64) (map[string]int, error) {
-		return runProperty(seed, true, false, false)
+		return runProperty(seed, propertyOptions{hasDeadlines: true})
 	})
 }
 
@@ -343,7 +365,7 @@ func TestPipelineEqualsSerialExecutionWithDeadlines(t *testing.T) {
 func TestPipelineEqualsSerialExecutionWithPrefetchTimeouts(t *testing.T) {
 	expectedCases := []string{"aborted after prefetch timeout", "outcome during expiry backlog"}
 	sequencertest.RunSeeds(t, 150, expectedCases, func(seed uint64) (map[string]int, error) {
-		return runProperty(seed, seed%2 == 0, true, false)
+		return runProperty(seed, propertyOptions{hasDeadlines: seed%2 == 0, hasTimeouts: true})
 	})
 }
 
@@ -355,6 +377,6 @@ func TestPipelineEqualsSerialExecutionWithScripts(t *testing.T) {
 		"deferred", "expired key", "outcome during expiry backlog", "full value prefetch",
 	}
 	sequencertest.RunSeeds(t, 120, expectedCases, func(seed uint64) (map[string]int, error) {
-		return runProperty(seed, seed%2 == 0, seed%7 == 0, true)
+		return runProperty(seed, propertyOptions{hasDeadlines: seed%2 == 0, hasTimeouts: seed%7 == 0, hasScripts: true})
 	})
 }

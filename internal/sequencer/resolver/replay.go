@@ -37,13 +37,15 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 		if index%loadGroupEntries == 0 {
 			r.loadKeyBuckets(b, index)
 		}
-		r.ids.insert(it.transaction.ID, it.idHash)
+		isNew := r.ids.insert(it.transaction.ID, it.idHash)
 		for _, keyRange := range it.transaction.ReadRanges {
 			r.window.prefixes.observeRange(keyRange, r.window.end, r.window.end)
 		}
 		status, detail, scriptWrites := store.ReadScriptResult(&results)
 		if status == store.StatusSkipped {
 			r.rememberSkip(it, now)
+		} else if !isNew {
+			r.replayedSkips.forgetSkip(it)
 		}
 		if status != txn.StatusCommitted {
 			continue

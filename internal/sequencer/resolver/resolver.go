@@ -2,9 +2,9 @@
 // adds and scripts, and assigns versions. It does no I/O and reads no clock.
 //
 // DecodeSegment decodes entries. A batch of them passes through NewBatch, Add, Prepare, Supply and
-// PlanPrefetch (while there are reads), Resolve and Acknowledge. Any number of batches may be between
-// Prepare and Acknowledge, and Resolve and Acknowledge take them in that order. The verdicts equal those
-// of running the entries one at a time. journal/bounded-work.md lists the limits of the work for a batch.
+// PlanPrefetch (while there are reads, or until Detach), Resolve and Acknowledge. Any number of
+// batches may be between Prepare and Acknowledge, and Resolve and Acknowledge take them in that order. The
+// verdicts equal those of running the entries one at a time. journal/bounded-work.md lists the limits of the work.
 package resolver
 
 import (
@@ -107,13 +107,14 @@ type Resolver struct {
 	// now is the monotonic time of the last batch.
 	now           time.Duration
 	reservations  reservation.Table
-	replayedSkips []replayedSkip
+	replayedSkips replayedSkips
 	// deferredIDs has IDs that were deferred and have no outcome in any batch up to sequence.
 	deferredIDs map[txn.ID]struct{}
 	// firstEnqueueTimes has IDs that this or an earlier holder may have deferred after a prefetch timeout.
 	firstEnqueueTimes map[txn.ID]int64
 	unreadable        unreadableIDs
 	backgroundReads   backgroundReads
+	detached          detachedReads
 	// attempt and reservation belong to the entry that is being decided.
 	attempt     *reservation.Attempt
 	reservation *reservation.Reservation
@@ -153,6 +154,7 @@ func New(limits Limits, state *pb.State, seed uint64) *Resolver {
 		deadlines:     deadlineQueue{expiredThrough: state.ExpiredThrough, maxExpireTime: state.MaxExpireTime},
 	}
 	r.firstEnqueueTimes, r.unreadable.origins = map[txn.ID]int64{}, map[txn.ID][]uint64{}
+	r.detached.byID = map[txn.ID]*waitingEntry{}
 	r.deadlines.restart(state.ExpiredThrough+1, state.Sequence)
 	return r
 }
@@ -253,6 +255,9 @@ func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch, clusterTime int64
 	}
 	id := it.transaction.ID
 	record := r.findEarlierOutcome(b, it)
+	if r.addWaitingEntry(b, it, record, clusterTime) {
+		return store.StatusSkipped
+	}
 	if record == nil && it.isReadInBackground {
 		r.rememberDeferral(id)
 		return store.StatusSkipped

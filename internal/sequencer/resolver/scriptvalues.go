@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -72,6 +73,10 @@ type scriptValues struct {
 	readBytes int
 	// exceedsRequests says that a read has exceeded maxScriptRequestBytes.
 	exceedsRequests bool
+}
+
+func (v *scriptValues) clone() scriptValues {
+	return scriptValues{byDigest: maps.Clone(v.byDigest), readBytes: v.readBytes, exceedsRequests: v.exceedsRequests}
 }
 
 func (v *scriptValues) add(key digest, data string) {

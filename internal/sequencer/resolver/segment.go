@@ -32,9 +32,14 @@ type item struct {
 	entry       txn.Entry
 	enqueueTime int64
 	size        int
-	// idHash, firstOperand and isNew are set by the Batch and its Resolver.
-	idHash       uint64
-	firstOperand int
+	// idHash, the bounds of the operands and isNew are set by the Batch and its Resolver.
+	idHash                   uint64
+	firstOperand, endOperand int
+	// detachedRead is set if the entry waits for that read. needsOutcome says that it has the outcome of the ID.
+	detachedRead *DetachedRead
+	needsOutcome bool
+	// firstEnqueueTime is that of the ID if the entry is the resend after a DetachedRead, and otherwise zero.
+	firstEnqueueTime int64
 	// firstScriptOperand is the operand of the first key of the script.
 	firstScriptOperand int
 	// missingReadCount is the number of keys and ranges that were not read when the prefetch timed out.

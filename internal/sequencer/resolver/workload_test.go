@@ -109,6 +109,17 @@ func (w *workload) drawMixed() *txn.Transaction {
 	return draws[w.random.IntN(len(draws))](w)
 }
 
+// drawConditions has conditions on six items of each of two players, and one put.
+func (w *workload) drawConditions() *txn.Transaction {
+	t, players := &txn.Transaction{}, w.drawPlayers()
+	for index := range 12 {
+		t.Conditions = append(t.Conditions,
+			txn.Condition{Kind: txn.ConditionAbsent, Key: getItemKey(players[index%2], index/2)})
+	}
+	t.Mutations = []txn.Mutation{{Kind: txn.MutationPut, Key: getItemKey(players[0], 9), Value: benchmarkValue}}
+	return t
+}
+
 // drawBulkLoad returns 1,000 blind puts.
 func (w *workload) drawBulkLoad() *txn.Transaction {
 	t, first := &txn.Transaction{}, w.random.IntN(w.playerCount)

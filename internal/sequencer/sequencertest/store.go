@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -46,8 +47,10 @@ type Store struct {
 	outcomes  map[txn.ID]storedOutcome
 	// deferralTimes has the earliest enqueue time of each ID that was skipped without an outcome.
 	deferralTimes map[txn.ID]int64
-	// failedIDs has the IDs whose outcome a failed read requested.
-	failedIDs   map[txn.ID]bool
+	// failedIDs has the IDs whose outcome a failed read requested, or one for which its batch may not have waited.
+	failedIDs map[txn.ID]bool
+	// awaitedIDs has, for a batch, the IDs whose outcomes were being read when it was sent.
+	awaitedIDs  map[*pb.Batch][]txn.ID
 	model       model
 	expiryIndex []indexedDeadline
 }
@@ -57,7 +60,7 @@ func NewStore(partitionCount int) *Store {
 	return &Store{
 		State: &pb.State{}, Coverage: map[string]int{}, partitions: make([][]queuedEntry, partitionCount),
 		snapshots: []map[string]row{{}}, outcomes: map[txn.ID]storedOutcome{}, model: model{rows: map[string]row{}},
-		deferralTimes: map[txn.ID]int64{}, failedIDs: map[txn.ID]bool{},
+		deferralTimes: map[txn.ID]int64{}, failedIDs: map[txn.ID]bool{}, awaitedIDs: map[*pb.Batch][]txn.ID{},
 	}
 }
 
@@ -217,7 +220,11 @@ func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []t
 		firstEnqueueTime := min(element.time, cmp.Or(s.deferralTimes[id], element.time))
 		if status == store.StatusSkipped && !isResend && !isExpired && (mayDefer || mayTimeOut) {
 			s.deferralTimes[id] = firstEnqueueTime
-			s.Coverage["deferred"]++
+			if slices.Contains(s.awaitedIDs[batch], id) {
+				s.Coverage["waited for outcome"]++
+			} else {
+				s.Coverage["deferred"]++
+			}
 			continue
 		}
 		if (status == store.StatusSkipped) != (isResend || isExpired) {
@@ -241,6 +248,10 @@ func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []t
 			isAborted = true
 			s.Coverage["aborted after prefetch timeout"]++
 		}
+		if !isAborted && isOverdue && status == txn.StatusAborted && hasOperands(element.entry) {
+			isAborted = true
+			s.Coverage["aborted after deferral"]++
+		}
 		if err := s.model.check(element.entry, isAborted, batch, record, s.MaxFloor); err != nil {
 			return err
 		}
@@ -248,6 +259,14 @@ func (s *Store) checkOutcomes(batch *pb.Batch, queued []queuedEntry, records []t
 		s.countOutcome(record)
 	}
 	return nil
+}
+
+// hasOperands reports whether entry may wait for the value of a key.
+func hasOperands(entry txn.Entry) bool {
+	var decoder txn.Decoder
+	var t txn.Transaction
+	return decoder.Decode(entry, &t) == nil && (len(t.IdempotencyKey)+len(t.Conditions) > 0 || t.Script != nil ||
+		slices.ContainsFunc(t.Mutations, func(m txn.Mutation) bool { return m.Kind == txn.MutationAdd }))
 }
 
 // isLarge reports whether entry may need more than the documented 256 reads.
@@ -271,10 +290,23 @@ func (s *Store) countOutcome(record txn.Record) {
 
 // FailRead returns a result with err for request. From then on even a query for one of its outcomes may be deferred.
 func (s *Store) FailRead(request *pb.ReadRequest, err error) *pb.ReadResult {
-	for _, id := range request.OutcomeIds {
-		s.failedIDs[txn.ID(id)] = true
-	}
+	s.ObserveOutcomeReads([]*pb.ReadRequest{request})
 	return store.NewFailedResult(err)
+}
+
+// ObserveOutcomeReads lets even a query for one of the outcomes of requests be deferred from now on. It returns their IDs.
+func (s *Store) ObserveOutcomeReads(requests []*pb.ReadRequest) (ids []txn.ID) {
+	for _, request := range requests {
+		for _, id := range request.OutcomeIds {
+			s.failedIDs[txn.ID(id)], ids = true, append(ids, txn.ID(id))
+		}
+	}
+	return ids
+}
+
+// ObserveSend takes a batch that is being sent, and the reads that its sequencer has outstanding.
+func (s *Store) ObserveSend(batch *pb.Batch, outstanding []*pb.ReadRequest) {
+	s.awaitedIDs[batch] = s.ObserveOutcomeReads(outstanding)
 }
 
 // GetOutcome returns the outcome of id, or nil.
