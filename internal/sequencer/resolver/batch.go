@@ -115,9 +115,8 @@ func (b *Batch) addOperands(it *item) {
 	if key := t.IdempotencyKey; len(key) > 0 {
 		b.addOperand(it, operand{key: key, hash: hashKey(key), isIdempotencyKey: true})
 	}
-	for index := range t.Conditions {
-		key := t.Conditions[index].Key
-		b.addOperand(it, operand{key: key, hash: hashKey(key), isCacheable: true})
+	for index, hash := range it.conditionHashes {
+		b.addOperand(it, operand{key: t.Conditions[index].Key, hash: hash, isCondition: true, isCacheable: true})
 	}
 	_, hashes := it.getHashes()
 	for index := range t.Mutations {

@@ -94,7 +94,6 @@ func (r *Resolver) Detach(b *Batch) *DetachedRead {
 		return nil
 	}
 	read := newDetachedRead(b)
-	waitingOwner := &item{}
 	for _, it := range b.items {
 		if it.entry == nil || !r.isWaiting(b, it) {
 			continue
@@ -102,8 +101,9 @@ func (r *Resolver) Detach(b *Batch) *DetachedRead {
 		if it.needsOutcome = b.awaitsOutcome(it); it.needsOutcome {
 			read.batch.earlierOutcomes[it.transaction.ID] = nil
 		}
-		for index := it.firstOperand; index < it.endOperand && !it.isAborted; index++ {
-			read.batch.operands[index].owner = waitingOwner
+		owner := &item{isAborted: it.isAborted}
+		for index := it.firstOperand; index < it.endOperand; index++ {
+			read.batch.operands[index].owner = owner
 		}
 		it.detachedRead, it.isAborted = read, true
 	}
@@ -298,7 +298,8 @@ func (r *Resolver) attachOperands(b *Batch, it *item) {
 		if !r.hasValue(earlier) || !bytes.Equal(earlier.key, o.key) {
 			continue
 		}
-		o.value, o.asOf, o.class, o.isLoaded, o.isFetched = earlier.value, earlier.asOf, earlier.class, true, true
+		o.value, o.asOf, o.class, o.isLoaded = earlier.value, earlier.asOf, earlier.class, true
+		o.isFetched = earlier.isFetched && earlier.isCacheable
 		if data, isFound := read.batch.scriptValues.byDigest[o.value.bytes]; isFound && o.isScriptKey {
 			b.scriptValues.add(o.value.bytes, data)
 		}

@@ -33,13 +33,13 @@ type operand struct {
 	// same key from the store share one.
 	source int
 	// If isLoaded is set, value is the state of key at the version asOf. Later writes are in the window.
-	isLoaded         bool
-	value            value
-	asOf             uint64
-	class            valueClass
-	isFetched, isAdd bool
-	isCacheable      bool
-	isIdempotencyKey bool
+	isLoaded                 bool
+	value                    value
+	asOf                     uint64
+	class                    valueClass
+	isFetched, isAdd         bool
+	isCondition, isCacheable bool
+	isIdempotencyKey         bool
 	// isReadInFull says that value is the summary of a full value that the batch has read.
 	isScriptKey, isReadInFull bool
 }
@@ -72,7 +72,11 @@ func (r *Resolver) Prepare(b *Batch) []*pb.ReadRequest {
 func (r *Resolver) loadOperandChains(b *Batch, log *recordLog) {
 	r.operandHashes = r.operandHashes[:0]
 	for index := range b.operands {
-		r.operandHashes = append(r.operandHashes, b.operands[index].hash)
+		// Most further conditions of an entry are either not looked up, or hot enough to be in the CPU cache.
+		o := &b.operands[index]
+		if !o.isCondition || index == o.owner.firstOperand || !b.operands[index-1].isCondition {
+			r.operandHashes = append(r.operandHashes, o.hash)
+		}
 	}
 	log.loadChains(r.operandHashes)
 }
@@ -163,17 +167,23 @@ func (r *Resolver) needsRead(b *Batch, o *operand) bool {
 	return !o.owner.isAborted && (!r.hasValue(&b.operands[o.source]) || b.needsFullValue(o) || b.needsScriptValue(o))
 }
 
-// planValueReads appends the reads of the missing operands of either the large entries or the others.
+// planValueReads appends the reads of the missing operands of either the large entries or the others. A small entry
+// that lacks the value of one condition needs a round trip anyway, so the store also looks up its further ones.
 func (r *Resolver) planValueReads(b *Batch, isLarge bool) {
 	first := len(b.fetchedOperands)
+	var reader *item
 	for index := range b.operands {
 		o := &b.operands[index]
 		if o.owner.isAborted || (o.owner.size >= largeEntryBytes) != isLarge || r.hasValue(&b.operands[o.source]) {
 			continue
 		}
 		o.source, o.class = index, classUnknown
-		if o.isLoaded = r.loadWithoutRead(o); o.isLoaded {
+		if o.isCondition && o.owner == reader {
+			o.isLoaded, o.isCacheable = false, false
+		} else if o.isLoaded = r.loadWithoutRead(o); o.isLoaded {
 			continue
+		} else if o.isCondition && !isLarge {
+			reader = o.owner
 		}
 		if source, ok := r.operandByHash[o.hash]; ok && bytes.Equal(b.operands[source].key, o.key) {
 			o.source = source

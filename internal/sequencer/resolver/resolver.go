@@ -305,6 +305,9 @@ func (r *Resolver) loadKeyBuckets(b *Batch, first int) {
 		for _, hash := range it.hashes {
 			sum += *heads.getSlot(hash)
 		}
+		for _, hash := range it.conditionHashes {
+			sum += *heads.getSlot(hash)
+		}
 	}
 	r.attempts = r.attempts[:0]
 	for _, it := range items {

@@ -24,6 +24,8 @@ const (
 type item struct {
 	// hashes has the hashKey of each read key and then of each mutation.
 	hashes []uint64
+	// conditionHashes has the hashKey of each condition.
+	conditionHashes []uint64
 	// prefixHashes has, for each mutation and then each read range, the hashPrefix of each of prefixRules.
 	prefixHashes []uint32
 	prefixRules  *PrefixRules
@@ -169,9 +171,6 @@ func (s *Segment) hashKeys(it *item) bool {
 	for _, keyRange := range t.ReadRanges {
 		size += len(keyRange.Start) + len(keyRange.End)
 	}
-	for index := range t.Conditions {
-		size += len(t.Conditions[index].Key)
-	}
 	for index := range t.Mutations {
 		mutation := &t.Mutations[index]
 		if len(mutation.Value) > maxSummaryBytes {
@@ -187,6 +186,10 @@ func (s *Segment) hashKeys(it *item) bool {
 		size += len(mutation.Key) + len(mutation.End)
 	}
 	it.hashes, it.size, it.hasOperands = s.hashes[firstHash:], it.size+size, hasOperands
-	it.hasExpiry = t.HasExpiry()
+	for index := range t.Conditions {
+		key := t.Conditions[index].Key
+		s.hashes, it.size = append(s.hashes, hashKey(key)), it.size+len(key)
+	}
+	it.conditionHashes, it.hasExpiry = s.hashes[len(s.hashes)-len(t.Conditions):], t.HasExpiry()
 	return true
 }
