@@ -29,6 +29,7 @@ type TransactionOption struct {
 	hasIdempotencyKey bool
 	idempotencyTTL    time.Duration
 	hasIdempotencyTTL bool
+	isBackground      bool
 }
 
 // WithIdempotencyKey names the business operation. The commit writes its transaction ID to key.
@@ -51,6 +52,10 @@ func WithRetryTimeout(timeout time.Duration) TransactionOption {
 	return TransactionOption{retryTimeout: timeout, hasRetryTimeout: true}
 }
 
+// WithBackgroundPriority makes the reads and the commit yield to the requests without it. A job that writes
+// 128 keys or more in each transaction is slowed without this option too.
+func WithBackgroundPriority() TransactionOption { return TransactionOption{isBackground: true} }
+
 func mergeOptions(options []TransactionOption) (TransactionOption, error) {
 	merged := TransactionOption{retryTimeout: defaultRetryTimeout}
 	for _, option := range options {
@@ -65,6 +70,8 @@ func mergeOptions(options []TransactionOption) (TransactionOption, error) {
 				return merged, err
 			}
 			merged.idempotencyTTL = option.idempotencyTTL
+		case option.isBackground:
+			merged.isBackground = true
 		case option.maxAttempts > 0:
 			merged.maxAttempts = option.maxAttempts
 		case option.hasRetryTimeout:
@@ -102,7 +109,7 @@ func (db *DB) RunTransaction(
 	if err := db.checkOpen(); err != nil {
 		return nil, err
 	}
-	reservation, err := db.reserveAdmission(ctx)
+	reservation, err := db.reserveAdmission(ctx, settings.isBackground)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +119,7 @@ func (db *DB) RunTransaction(
 	for attempt := 1; ; attempt++ {
 		tx := newTxn(db, settings.idempotencyKey)
 		tx.isRetry, tx.reservation, tx.request.IdempotencyTTL = attempt > 1, reservation, settings.idempotencyTTL
-		tx.startTime, tx.expiryCutoff = startTime, expiryCutoff
+		tx.startTime, tx.expiryCutoff, tx.request.Background = startTime, expiryCutoff, settings.isBackground
 		outcome, err := tx.runAttempt(ctx, function)
 		expiryCutoff = tx.expiryCutoff
 		isRetryable := errors.Is(tx.err, ErrSnapshotExpired) && outcome == nil
@@ -139,8 +146,8 @@ func (db *DB) RunTransaction(
 
 // reserveAdmission waits for admission before the transaction has a deep stack and buffers, because an overload
 // has thousands of waiters. The result is nil if there was no wait.
-func (db *DB) reserveAdmission(ctx context.Context) (*flow.Reservation, error) {
-	if db.node == nil {
+func (db *DB) reserveAdmission(ctx context.Context, isBackground bool) (*flow.Reservation, error) {
+	if db.node == nil || isBackground {
 		return nil, nil
 	}
 	return db.node.ReserveAdmission(ctx)

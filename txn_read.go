@@ -85,6 +85,7 @@ func (tx *Txn) fetchItems(ctx context.Context, keys [][]byte) ([]Item, error) {
 	}
 	response, err := tx.db.backend.Read(tx.markContext(ctx), ReadRequest{
 		Keys: tx.fetchKeys, ReadVersion: tx.request.ReadVersion, HasReadVersion: tx.request.HasReadVersion,
+		Background: tx.request.Background,
 	})
 	if err != nil {
 		return nil, tx.failAttempt(err)

@@ -39,7 +39,7 @@ func (tx *Txn) Scan(ctx context.Context, request ScanRequest) (*ScanResponse, er
 func (tx *Txn) fetchPage(ctx context.Context, keyRange Range, limit int, reverse bool) (*ScanResponse, error) {
 	page, err := tx.db.backend.Scan(tx.markContext(ctx), ScanRequest{
 		Start: keyRange.Start, End: keyRange.End, Limit: limit, Reverse: reverse,
-		ReadVersion: tx.request.ReadVersion, HasReadVersion: tx.request.HasReadVersion,
+		ReadVersion: tx.request.ReadVersion, HasReadVersion: tx.request.HasReadVersion, Background: tx.request.Background,
 	})
 	if err != nil {
 		return nil, tx.failAttempt(err)

@@ -86,7 +86,7 @@ must have no key between the first and the last. The same command resumes an int
 			return s.importLines(command.Context(), nil, input, options)
 		}
 		return client.runSession(command, func(ctx context.Context, s *session) error {
-			return s.importLines(ctx, s.db, input, options)
+			return s.importLines(ctx, bulk.Background{Database: s.db}, input, options)
 		})
 	}
 	return command
@@ -158,6 +158,7 @@ They are from one snapshot. The export fails if that expires, unless --allow-inc
 	flags.IntVar(&options.Concurrency, "concurrency", 1, "scans in flight; only 1 keeps the key order")
 	flags.BoolVar(&options.AllowInconsistent, "allow-inconsistent", false,
 		"continue at a newer snapshot when one expires, so that a transaction may appear in part")
+	isBackground := flags.Bool("background", true, "yield to the requests without background priority")
 	start := flags.String("start", "", "first key")
 	end := flags.String("end", "", "key after the last one")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -172,13 +173,16 @@ They are from one snapshot. The export fails if that expires, unless --allow-inc
 		}
 		debug.SetGCPercent(importGCPercent)
 		return client.runInterruptibleSession(command, func(ctx context.Context, s *session) error {
-			return s.exportLines(ctx, options)
+			if *isBackground {
+				return s.exportLines(ctx, bulk.Background{Database: s.db}, options)
+			}
+			return s.exportLines(ctx, s.db, options)
 		})
 	}
 	return command
 }
 
-func (s *session) exportLines(ctx context.Context, options bulk.ExportOptions) error {
+func (s *session) exportLines(ctx context.Context, db bulk.Database, options bulk.ExportOptions) error {
 	response, err := bulk.RetryTransient(ctx, func() (*seqkv.ReadResponse, error) {
 		return s.db.Read(ctx, seqkv.ReadRequest{})
 	})
@@ -194,7 +198,7 @@ func (s *session) exportLines(ctx context.Context, options bulk.ExportOptions) e
 	}
 	advance, finish := progress.Start(s.stderr, "exported", 0, "keys")
 	options.OnProgress, options.OpenSnapshot = advance, s.openSnapshot
-	summary, err := bulk.Export(ctx, s.db, s.stdout, options)
+	summary, err := bulk.Export(ctx, db, s.stdout, options)
 	finish()
 	if errors.Is(err, seqkv.ErrSnapshotExpired) {
 		err = fmt.Errorf("%w\nThe export is incomplete after %d keys. Run it again, take a backup instead, "+

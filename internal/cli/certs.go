@@ -128,6 +128,7 @@ To revoke a token, delete its line.`,
 		nil,
 		"limit the token to the keys with this prefix; repeatable",
 	)
+	isBackground := command.Flags().Bool("background", false, "give all requests with the token background priority")
 	_ = command.MarkFlagRequired("tokens")
 	_ = command.Flags().SetAnnotation("prefix", guardAnnotation, nil)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -149,6 +150,9 @@ To revoke a token, delete its line.`,
 			return err
 		}
 		token, line := security.GenerateToken(role, prefixes...)
+		if *isBackground {
+			line += " " + security.BackgroundField
+		}
 		// The leading newline ends a last line that an editor saved without one.
 		if err := appendOrRollBack(*path, fmt.Sprintf("\n%s # %q\n", line, *comment)); err != nil {
 			return err

@@ -35,6 +35,8 @@ const (
 	// ClusterCPU is the scheduling delay of the median store, and StoreCPU that of the node's store.
 	ClusterCPU
 	StoreCPU
+	// JobPause is no queue, but the pause that the sequencer sets for jobs.
+	JobPause
 	// NodeCPU is the sum of a request's scheduling delays in the node's process.
 	NodeCPU
 	// Link is the wait of frames on the node's connection to its store, in both directions.
@@ -62,6 +64,8 @@ var resources = [resourceCount]struct {
 	ClusterCPU: {"cluster_cpu", 25 * time.Millisecond},
 	// The load of a single busy store is mostly not that of its own nodes, and they can leave it.
 	StoreCPU: {"store_cpu", 100 * time.Millisecond},
+	// The report has every pause from minJobPause on.
+	JobPause: {"job_pause", 4 * minJobPause},
 	NodeCPU:  {"node_cpu", 15 * time.Millisecond},
 	// A route that becomes longer by a round trip of 100 ms is no queue.
 	Link:          {"link", 150 * time.Millisecond},
@@ -110,7 +114,7 @@ func GetMedian(delays []time.Duration) time.Duration {
 // GetWarnings describes the resources whose delay is near or above its target, where the windows keep it.
 func (d *Delays) GetWarnings() (warnings []string) {
 	for resource, delay := range d {
-		if target := resources[resource].target; delay > target/2 {
+		if target := resources[resource].target; delay > target/2 && Resource(resource) != JobPause {
 			warnings = append(warnings, fmt.Sprintf("admission is limited by %s: queueing delay is %s, target is %s",
 				Resource(resource), delay.Round(time.Millisecond), target))
 		}

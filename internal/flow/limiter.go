@@ -24,6 +24,8 @@ const (
 	classSmall sizeClass = iota
 	classBulk
 	classLarge
+	// classBackground replaces classSmall and classBulk for a request with background priority.
+	classBackground
 	classCount
 )
 
@@ -60,8 +62,10 @@ type Permit struct {
 // store and link, given the latency of recent requests, and must not block.
 func NewLimiter(timeout time.Duration, getReport func(latency time.Duration) Delays) *Limiter {
 	l := &Limiter{timeout: timeout, getReport: getReport, start: time.Now()}
-	for class, limitBytes := range [classCount]int{maxWindowBytes, maxWindowBytes, largeWindowBytes} {
-		l.windows[class] = window{limitBytes: limitBytes, bottleneck: Unreported}
+	for class, limitBytes := range [classCount]int{maxWindowBytes, maxWindowBytes, largeWindowBytes, maxWindowBytes} {
+		l.windows[class] = window{
+			limitBytes: limitBytes, bottleneck: Unreported, isBackground: sizeClass(class) == classBackground,
+		}
 	}
 	return l
 }
@@ -69,11 +73,21 @@ func NewLimiter(timeout time.Duration, getReport func(latency time.Duration) Del
 // Admit returns a permit, which must be released, or txn.ErrOverloaded. size is that of the request.
 // isContinuation says that its transaction has already begun.
 func (l *Limiter) Admit(ctx context.Context, size int, isContinuation bool) (Permit, error) {
-	permit := Permit{chargedBytes: requestBytes + size, Start: time.Now()}
+	if size > lane.MaxUnpacedBytes {
+		return l.admitToClass(ctx, classBulk, size, isContinuation)
+	}
+	return l.admitToClass(ctx, classSmall, size, isContinuation)
+}
+
+// AdmitBackground is Admit for a request with background priority.
+func (l *Limiter) AdmitBackground(ctx context.Context, size int, isContinuation bool) (Permit, error) {
+	return l.admitToClass(ctx, classBackground, size, isContinuation)
+}
+
+func (l *Limiter) admitToClass(ctx context.Context, class sizeClass, size int, isContinuation bool) (Permit, error) {
+	permit := Permit{class: class, chargedBytes: requestBytes + size, Start: time.Now()}
 	if size > lane.MaxSmallBytes {
 		permit.class = classLarge
-	} else if size > lane.MaxUnpacedBytes {
-		permit.class = classBulk
 	}
 	w := &l.windows[permit.class]
 	l.mutex.Lock()
@@ -117,6 +131,13 @@ func (l *Limiter) Admit(ctx context.Context, size int, isContinuation bool) (Per
 			"%w while admission was limited by %s; the request was not enqueued", ctx.Err(), bottleneck)
 	}
 	return Permit{}, refusals[bottleneck]
+}
+
+// DrawJobPause returns the time by which to delay the answer to a job's commit of cost, which permit had admitted. No
+// such call lasts longer than a refusal because of it.
+func (l *Limiter) DrawJobPause(permit Permit, cost int) time.Duration {
+	delays := l.getReport(0)
+	return delays.DrawJobPause(cost, l.timeout-permit.WaitTime-time.Since(permit.Start))
 }
 
 // Reservation is the charge of a transaction from its admission until its first request.

@@ -13,10 +13,9 @@ const (
 	// The limit of an adaptive window is between minWindowBytes and maxWindowBytes.
 	minWindowBytes = 16 * requestBytes
 	maxWindowBytes = 64 << 20
-	// fairShareBytes is the limit at which a window accepts twice the target delay. So the nodes with the largest
-	// windows yield first.
-	fairShareBytes = minWindowBytes / 2
-	// cpuShareBytes replaces it for NodeCPU. Fewer requests take too little CPU to cause a delay, which is then
+	// The window of background requests narrows to one request, at this fraction of the targets.
+	backgroundTargetDivisor = 4
+	// cpuShareBytes is the fair share for NodeCPU. Fewer requests take too little CPU to cause a delay, which is then
 	// that of the program's other work.
 	cpuShareBytes = 64 * requestBytes
 	// feedbackDelay is twice the age of a report when it takes effect. A faster correction would oscillate.
@@ -60,6 +59,7 @@ func (a answerSums) getLatency() time.Duration {
 // clock. Its times are durations since any fixed instant.
 type window struct {
 	limitBytes, usedBytes int
+	isBackground          bool
 	// bottleneck is the resource that last narrowed the window, at lastNarrowing.
 	bottleneck                    Resource
 	lastNarrowing, lastAdjustment time.Duration
@@ -114,14 +114,24 @@ func (w *window) sumAnswers(resource Resource) answerSums {
 	}
 }
 
-// getTarget returns the delay at resource that this window accepts.
+func (w *window) getMinBytes() int {
+	if w.isBackground {
+		return requestBytes
+	}
+	return minWindowBytes
+}
+
+// getTarget returns the delay at resource that this window accepts. That is twice the target if the limit is a fair
+// share, so the nodes with the largest windows yield first.
 func (w *window) getTarget(resource Resource) time.Duration {
-	target, shareBytes := resources[resource].target, fairShareBytes
-	switch resource {
-	case NodeCPU:
-		shareBytes = cpuShareBytes
-	case Unreported:
+	target, shareBytes := resources[resource].target, w.getMinBytes()/2
+	switch {
+	case resource == Unreported:
 		shareBytes = 0
+	case w.isBackground:
+		target /= backgroundTargetDivisor
+	case resource == NodeCPU:
+		shareBytes = cpuShareBytes
 	}
 	return target + target*time.Duration(shareBytes)/time.Duration(w.limitBytes)
 }
@@ -139,6 +149,9 @@ func (w *window) adjust(now time.Duration, delays *Delays) {
 	change, headroom, ceiling, bottleneck := 1.0, 1.0, float64(maxWindowBytes), Unreported
 	for index, delay := range delays {
 		resource := Resource(index)
+		if resource == JobPause {
+			continue
+		}
 		target, waiting := w.getTarget(resource), w.sumAnswers(resource)
 		if waiting.latencySum < minStageShare*all.latencySum {
 			waiting = answerSums{}
@@ -167,7 +180,7 @@ func (w *window) adjust(now time.Duration, delays *Delays) {
 	elapsed, limit := min(now-w.lastAdjustment, max(latency, 2*Interval)), float64(w.limitBytes)
 	if change < 0 {
 		// The delay is the result of the use at which the answered requests were sent, not of the current one.
-		goal := max((1+change)*all.sentSum/max(all.squareSum, math.SmallestNonzeroFloat64), minWindowBytes)
+		goal := max((1+change)*all.sentSum/max(all.squareSum, math.SmallestNonzeroFloat64), float64(w.getMinBytes()))
 		limit = min(limit, float64(w.peakBytes))
 		limit *= math.Pow(min(goal/limit, 1), min(float64(elapsed)/float64(feedbackDelay+latency/2), 1))
 		w.bottleneck, w.lastNarrowing = bottleneck, now
@@ -178,7 +191,7 @@ func (w *window) adjust(now time.Duration, delays *Delays) {
 		limit *= math.Exp((change + acceleration) * float64(elapsed) / loopTime)
 	}
 	limit = min(limit, max(ceiling, float64(w.peakBytes)))
-	w.limitBytes = int(min(max(limit, minWindowBytes), maxWindowBytes))
+	w.limitBytes = int(min(max(limit, float64(w.getMinBytes())), maxWindowBytes))
 	for stage, a := range w.answers {
 		w.answers[stage] = answerSums{a.latencySum / 2, a.squareSum / 2, a.sentSum / 2}
 	}

@@ -21,6 +21,8 @@ type Session struct {
 	// address is the client's, for logs.
 	address     string
 	idleWatches idleWatches
+	// Background gives all calls background priority. Set it before the first one.
+	Background bool
 }
 
 var _ Database = (*Session)(nil)
@@ -76,12 +78,17 @@ func runCall[Result any](
 	return result, nil
 }
 
+func (s *Session) isBackground(principal *security.Principal) bool {
+	return s.Background || principal.IsBackground
+}
+
 // Read implements Database.
 func (s *Session) Read(ctx context.Context, request txn.ReadRequest) (*txn.ReadResponse, error) {
 	call := func(database Database, principal *security.Principal) (*txn.ReadResponse, error) {
 		if err := checkKeys(principal, "keys", request.Keys); err != nil {
 			return nil, err
 		}
+		request.Background = request.Background || s.isBackground(principal)
 		return database.Read(ctx, request)
 	}
 	return runCall(s, MethodRead, !request.HasReadVersion, call)
@@ -97,6 +104,7 @@ func (s *Session) Scan(ctx context.Context, request txn.ScanRequest) (*txn.ScanR
 		if !principal.AllowsRange(keyRange) {
 			return nil, newRangeRefusal("scan", keyRange)
 		}
+		request.Background = request.Background || s.isBackground(principal)
 		return database.Scan(ctx, request)
 	}
 	return runCall(s, MethodScan, !request.HasReadVersion, call)
@@ -113,6 +121,10 @@ func (s *Session) Commit(ctx context.Context, transaction *txn.Transaction) (*tx
 				return nil, err
 			}
 			logRangeDeletes(principal, s.address, transaction)
+			if s.isBackground(principal) {
+				transaction = new(*transaction)
+				transaction.Background = true
+			}
 			return database.Commit(ctx, transaction)
 		},
 	)

@@ -5,8 +5,13 @@ import (
 
 	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/lane"
+	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/timing"
+	"github.com/seqkv/seqkv/internal/wakeup"
 )
+
+var jobPauseSeconds = metrics.NewCounter("seqkv_job_pause_seconds_total",
+	"Time by which the answers to bulk writes and background commits were delayed.")
 
 type continuationKey struct{}
 
@@ -25,9 +30,13 @@ func (n *Node) ReserveAdmission(ctx context.Context) (*flow.Reservation, error) 
 }
 
 // admit returns a permit for a request of size, which must be released, or txn.ErrOverloaded.
-func (n *Node) admit(ctx context.Context, size int, hasReadVersion bool) (flow.Permit, error) {
+func (n *Node) admit(ctx context.Context, size int, hasReadVersion, isBackground bool) (flow.Permit, error) {
+	admitRequest := n.limiter.Admit
+	if isBackground {
+		admitRequest = n.limiter.AdmitBackground
+	}
 	if hasReadVersion {
-		return n.limiter.Admit(ctx, size, true)
+		return admitRequest(ctx, size, true)
 	}
 	reservation, isContinuation := ctx.Value(continuationKey{}).(*flow.Reservation)
 	// A reservation is in the window of the small requests, so a larger one waits for its own.
@@ -35,7 +44,16 @@ func (n *Node) admit(ctx context.Context, size int, hasReadVersion bool) (flow.P
 		isContinuation = false
 	}
 	defer reservation.Release()
-	return n.limiter.Admit(ctx, size, isContinuation)
+	return admitRequest(ctx, size, isContinuation)
+}
+
+// pauseJob delays the answer to a job's commit, which slows a caller that waits for it. A pause before the commit
+// would age its reads instead.
+func (n *Node) pauseJob(ctx context.Context, permit flow.Permit, cost int) {
+	if pause := n.limiter.DrawJobPause(permit, cost); pause > 0 {
+		jobPauseSeconds.Add(pause.Seconds())
+		wakeup.Sleep(ctx, pause)
+	}
 }
 
 // limitContext makes the wait of permit count toward the timeout of its call. Most requests do not wait

@@ -28,7 +28,9 @@ func newCandidacy(endpoint *wire.Endpoint, origin uint64, config sequencer.Confi
 	c := &candidacy{}
 	stages := activity.NewStageMeter(endpoint.Name, machine.StageSeconds)
 	c.publisher = verdict.NewPublisher(endpoint, origin, func() *pb.SequencerStatus {
-		return &pb.SequencerStatus{Stages: stages.GetStages(), QueueDelay: c.GetQueueDelay().Microseconds()}
+		return &pb.SequencerStatus{
+			Stages: stages.GetStages(), QueueDelay: c.GetQueueDelay().Microseconds(), JobPause: c.GetJobPause().Microseconds(),
+		}
 	})
 	onSequencing := config.OnSequencing
 	config.Publish = c.publisher.Publish

@@ -43,7 +43,8 @@ func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.O
 	if err := n.checkScriptSupport(transaction); err != nil {
 		return nil, err
 	}
-	admitted, err := n.admit(ctx, transaction.GetSize(), transaction.HasReadVersion)
+	size := transaction.GetSize()
+	admitted, err := n.admit(ctx, size, transaction.HasReadVersion, transaction.Background)
 	if err != nil {
 		return nil, err
 	}
@@ -51,6 +52,10 @@ func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.O
 	defer cancel()
 	buffer := entryBuffers.Get().(*txn.Entry)
 	*buffer = txn.EncodeEntryInto(*buffer, transaction, n.origin)
+	jobCost := transaction.GetJobCost(size)
+	if jobCost > 0 && n.supportsJobEntries() {
+		buffer.SetJobCost(jobCost)
+	}
 	var submitted submission
 	outcome, err := n.decideEntry(ctx, *buffer, &submitted)
 	// A connection copies a small entry at once, but may still be sending a large one.
@@ -72,6 +77,9 @@ func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.O
 		n.limiter.Release(admitted)
 	default:
 		n.limiter.ReleaseAnswered(admitted, flow.StageCommit, time.Since(admitted.Start))
+	}
+	if jobCost > 0 && err == nil && outcome.Status == txn.StatusCommitted {
+		n.pauseJob(ctx, admitted, jobCost)
 	}
 	return outcome, err
 }
@@ -294,5 +302,5 @@ var (
 	errExpiredDuringCall = txn.ErrUnavailable.Withf("the ID became older than outcome retention before its verdict arrived")
 
 	errNoVerdict = errors.New("the sequencer sent no verdict")
-	errDeferred  = errors.New("the sequencer deferred the entry for an older retry or after a prefetch timeout")
+	errDeferred  = errors.New("the sequencer deferred the entry for an older retry or for a read from storage")
 )

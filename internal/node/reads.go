@@ -16,12 +16,13 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-func (n *Node) readStore(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResult, error) {
+func (n *Node) readStore(ctx context.Context, request *pb.ReadRequest, isBackground bool) (*pb.ReadResult, error) {
 	size := 0
 	for _, key := range request.Keys {
 		size += len(key)
 	}
-	admitted, err := n.admit(ctx, size, request.Version != nil)
+	// A job such as an export reads one version throughout, so each of its reads waits.
+	admitted, err := n.admit(ctx, size, request.Version != nil && !isBackground, isBackground)
 	if err != nil {
 		return nil, err
 	}
@@ -30,20 +31,25 @@ func (n *Node) readStore(ctx context.Context, request *pb.ReadRequest) (*pb.Read
 	request.MaxBytes, request.Timeout = lane.MaxSmallBytes, getTimeout(ctx)
 	result, err := n.store.Read(ctx, request)
 	if errors.Is(err, store.ErrLargeResult) {
-		// The wait for the store's large lane must not hold the window of the small requests.
-		n.limiter.Release(admitted)
 		ctx, cancel := context.WithDeadline(ctx, admitted.Start.Add(timing.CallTimeout))
 		defer cancel()
 		request.MaxBytes = txn.MaxReadBytes
-		return n.store.Read(ctx, request)
+		if !isBackground {
+			// The wait for the store's large lane must not hold the window of the small requests.
+			n.limiter.Release(admitted)
+			return n.store.Read(ctx, request)
+		}
+		result, err = n.store.Read(ctx, request)
 	}
 	if err != nil {
 		n.limiter.ReleaseFailed(admitted, flow.StageRead, err)
 		return nil, err
 	}
 	latency := time.Since(admitted.Start)
-	readSeconds.Observe(latency.Seconds())
-	if result.SizeVT() <= lane.MaxSmallBytes {
+	if request.MaxBytes == lane.MaxSmallBytes {
+		readSeconds.Observe(latency.Seconds())
+	}
+	if isBackground || result.SizeVT() <= lane.MaxSmallBytes {
 		n.limiter.ReleaseAnswered(admitted, flow.StageRead, latency)
 	} else {
 		n.limiter.Release(admitted)
@@ -78,7 +84,7 @@ func (n *Node) readKeys(ctx context.Context, request txn.ReadRequest) (*txn.Read
 	if err := selectSnapshot(storeRequest, request.SnapshotID); err != nil {
 		return nil, err
 	}
-	result, err := n.readStore(ctx, storeRequest)
+	result, err := n.readStore(ctx, storeRequest, request.Background)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +127,7 @@ func (n *Node) scanPage(ctx context.Context, request txn.ScanRequest) (*txn.Scan
 	if err := selectSnapshot(storeRequest, request.SnapshotID); err != nil {
 		return nil, err
 	}
-	result, err := n.readStore(ctx, storeRequest)
+	result, err := n.readStore(ctx, storeRequest, request.Background)
 	if err != nil {
 		return nil, err
 	}

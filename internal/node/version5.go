@@ -16,3 +16,8 @@ func (n *Node) checkScriptSupport(transaction *txn.Transaction) error {
 	}
 	return nil
 }
+
+// supportsJobEntries reports whether every process accepts an entry with txn.Entry.SetJobCost.
+func (n *Node) supportsJobEntries() bool {
+	return n.store.GetView().GetState().GetClusterVersion() >= wire.ClusterVersion6
+}

@@ -3110,7 +3110,9 @@ type SequencerStatus struct {
 	// The sum of RelayReport.hot_keys.
 	HotKeys []*SequencerStatus_HotKey `protobuf:"bytes,2,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
 	// The standing wait of entries for a batch, in microseconds.
-	QueueDelay    int64           `protobuf:"varint,3,opt,name=queue_delay,json=queueDelay,proto3" json:"queue_delay,omitempty"`
+	QueueDelay int64 `protobuf:"varint,3,opt,name=queue_delay,json=queueDelay,proto3" json:"queue_delay,omitempty"`
+	// The delay of flow.JobPause, in microseconds.
+	JobPause      int64           `protobuf:"varint,20,opt,name=job_pause,json=jobPause,proto3" json:"job_pause,omitempty"`
 	Stages        []*v1.Top_Stage `protobuf:"bytes,10,rep,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3163,6 +3165,13 @@ func (x *SequencerStatus) GetHotKeys() []*SequencerStatus_HotKey {
 func (x *SequencerStatus) GetQueueDelay() int64 {
 	if x != nil {
 		return x.QueueDelay
+	}
+	return 0
+}
+
+func (x *SequencerStatus) GetJobPause() int64 {
+	if x != nil {
+		return x.JobPause
 	}
 	return 0
 }
@@ -3842,12 +3851,13 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\amembers\x18\x06 \x03(\v2\x15.seqkv.wire.v1.MemberR\amembers\x12\x1a\n" +
 	"\bwarnings\x18\a \x03(\tR\bwarnings\x12<\n" +
 	"\tsequencer\x18\b \x01(\v2\x1e.seqkv.wire.v1.SequencerStatusR\tsequencer\x12+\n" +
-	"\x11gateway_addresses\x18\t \x03(\tR\x10gatewayAddresses\"\xae\x03\n" +
+	"\x11gateway_addresses\x18\t \x03(\tR\x10gatewayAddresses\"\xcb\x03\n" +
 	"\x0fSequencerStatus\x12B\n" +
 	"\bversions\x18\x01 \x03(\v2&.seqkv.wire.v1.SequencerStatus.VersionR\bversions\x12@\n" +
 	"\bhot_keys\x18\x02 \x03(\v2%.seqkv.wire.v1.SequencerStatus.HotKeyR\ahotKeys\x12\x1f\n" +
 	"\vqueue_delay\x18\x03 \x01(\x03R\n" +
-	"queueDelay\x12+\n" +
+	"queueDelay\x12\x1b\n" +
+	"\tjob_pause\x18\x14 \x01(\x03R\bjobPause\x12+\n" +
 	"\x06stages\x18\n" +
 	" \x03(\v2\x13.seqkv.v1.Top.StageR\x06stages\x1a_\n" +
 	"\aVersion\x12\x14\n" +

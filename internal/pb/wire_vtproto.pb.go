@@ -983,6 +983,7 @@ func (m *SequencerStatus) CloneVT() *SequencerStatus {
 	}
 	r := new(SequencerStatus)
 	r.QueueDelay = m.QueueDelay
+	r.JobPause = m.JobPause
 	if rhs := m.Versions; rhs != nil {
 		tmpContainer := make([]*SequencerStatus_Version, len(rhs))
 		for k, v := range rhs {
@@ -2523,6 +2524,9 @@ func (this *SequencerStatus) EqualVT(that *SequencerStatus) bool {
 				return false
 			}
 		}
+	}
+	if this.JobPause != that.JobPause {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5368,6 +5372,13 @@ func (m *SequencerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.JobPause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JobPause))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Stages) > 0 {
 		for iNdEx := len(m.Stages) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Stages[iNdEx]).(interface {
@@ -6795,6 +6806,9 @@ func (m *SequencerStatus) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.JobPause != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.JobPause))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14202,6 +14216,25 @@ func (m *SequencerStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JobPause", wireType)
+			}
+			m.JobPause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JobPause |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22049,6 +22082,25 @@ func (m *SequencerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JobPause", wireType)
+			}
+			m.JobPause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JobPause |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

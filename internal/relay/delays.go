@@ -35,12 +35,12 @@ func (s *Server) measureQueues(ctx context.Context) {
 	for delays := (flow.Delays{}); s.awaitMeasurement(ctx, delays[flow.StoreCPU]); {
 		delays = s.backend.MeasureQueues()
 		delays[flow.Sequencer] = s.verdicts.GetSequencerDelay()
-		delays.SetMetrics()
-		body := delays.EncodeReport()
-		if bytes.Equal(body, idleBody) {
+		if bytes.Equal(delays.EncodeReport(), idleBody) {
 			idleTime = time.Now()
 		}
-		if !bytes.Equal(body, lastBody) {
+		delays[flow.JobPause] = time.Duration(s.verdicts.GetSequencerStatus().GetJobPause()) * time.Microsecond
+		delays.SetMetrics()
+		if body := delays.EncodeReport(); !bytes.Equal(body, lastBody) {
 			s.queueReport.Store(&queueReport{delays: delays, body: body, idleTime: idleTime})
 			lastBody = body
 		}

@@ -12,6 +12,8 @@ type Principal struct {
 	// Name identifies the token in logs without revealing it.
 	Name string
 	Role Role
+	// IsBackground gives all requests with the token background priority.
+	IsBackground bool
 	// ranges has the keys that the token may use, in ascending order and with gaps between them.
 	ranges []txn.Range
 }

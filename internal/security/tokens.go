@@ -49,6 +49,8 @@ const (
 	digestPrefix  = "sha256:"
 	prefixField   = "prefix="
 	minTokenBytes = 16
+	// BackgroundField gives a token background priority.
+	BackgroundField = "priority=background"
 )
 
 var commentedPrefixPattern = regexp.MustCompile(`(?i)prefix\s*=`)
@@ -60,8 +62,8 @@ type principalTable map[[sha256.Size]byte]*Principal
 type Tokens struct{ principals *reloader[principalTable] }
 
 // LoadTokens reads a token file. Each line is a role, either "sha256:" with the hexadecimal digest of
-// a token or the token itself, and any number of "prefix=" with a percent-encoded key prefix. Text
-// after "#" is a comment. A comment in double quotes names the token in logs.
+// a token or the token itself, any number of "prefix=" with a percent-encoded key prefix, and optionally
+// BackgroundField. Text after "#" is a comment. A comment in double quotes names the token in logs.
 // A file that becomes invalid later still revokes tokens, but grants nothing.
 func LoadTokens(path string) (*Tokens, error) {
 	principals, err := newReloader(func(contents [][]byte) (*principalTable, error) {
@@ -145,6 +147,7 @@ func (t principalTable) parseLine(line string) error {
 		name = fmt.Sprintf("%.64s (%s)", label, name)
 	}
 	principal := newPrincipal(name, role, prefixes)
+	principal.IsBackground = slices.Contains(fields[2:], BackgroundField)
 	switch earlier := t[digest]; {
 	case earlier == nil:
 		t[digest] = principal
@@ -152,6 +155,8 @@ func (t principalTable) parseLine(line string) error {
 		return fmt.Errorf("token has role %s, but role %s on an earlier line", role, earlier.Role)
 	case !reflect.DeepEqual(earlier.ranges, principal.ranges):
 		return errors.New("token has other prefixes on an earlier line")
+	case earlier.IsBackground != principal.IsBackground:
+		return errors.New("token has another priority on an earlier line")
 	}
 	return nil
 }
@@ -173,9 +178,12 @@ func parseDigest(field string) (digest [sha256.Size]byte, err error) {
 
 func parsePrefixes(fields []string) (prefixes []string, err error) {
 	for index, field := range fields {
+		if field == BackgroundField {
+			continue
+		}
 		encoded, ok := strings.CutPrefix(field, prefixField)
 		if !ok {
-			return nil, fmt.Errorf("field %d is unknown, expected %sPREFIX", index+3, prefixField)
+			return nil, fmt.Errorf("field %d is unknown, expected %sPREFIX or %s", index+3, prefixField, BackgroundField)
 		}
 		prefix, err := url.PathUnescape(encoded)
 		if err != nil {

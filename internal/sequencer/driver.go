@@ -41,8 +41,8 @@ type driver struct {
 	// done is closed when the driver has made its last call to a function of config.
 	done    chan struct{}
 	hadSlot bool
-	// queueDelay is the last result of Machine.GetQueueDelay.
-	queueDelay atomic.Int64
+	// queueDelay and jobPause are the last results of Machine.GetQueueDelay and Machine.GetJobPause.
+	queueDelay, jobPause atomic.Int64
 
 	commits, publications stage
 
@@ -113,6 +113,7 @@ func (d *driver) run(view *pb.View, handover *health.Handover) {
 			break
 		}
 		d.queueDelay.Store(int64(m.GetQueueDelay()))
+		d.jobPause.Store(int64(m.GetJobPause()))
 		elapsed := time.Since(start)
 		busySeconds.Add((elapsed - now.Monotonic).Seconds())
 		if deadline <= elapsed {

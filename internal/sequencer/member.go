@@ -144,6 +144,16 @@ func (m *Member) Shutdown(ctx context.Context) {
 	<-d.done
 }
 
+// GetJobPause returns the delay of flow.JobPause.
+func (m *Member) GetJobPause() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.driver == nil {
+		return 0
+	}
+	return time.Duration(m.driver.jobPause.Load())
+}
+
 // GetQueueDelay returns the standing wait of entries for a batch.
 func (m *Member) GetQueueDelay() time.Duration {
 	m.mutex.Lock()

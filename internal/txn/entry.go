@@ -38,7 +38,8 @@ const (
 
 // CheckHeader returns ErrMalformed unless e has a complete header of a known format.
 func (e Entry) CheckHeader() error {
-	if len(e) < entryHeaderBytes || e[0] != entryFormat || (e[1] != kindTransaction && e[1] != kindQuery) {
+	if len(e) < entryHeaderBytes || e[0] != entryFormat ||
+		(e[1] != kindTransaction && e[1] != kindQuery && !isJobKind(e[1])) {
 		return ErrMalformed.Withf("queue entry of %d bytes has unknown header %x", len(e), []byte(e[:min(len(e), 2)]))
 	}
 	return nil

@@ -9,6 +9,8 @@ type ReadRequest struct {
 	HasReadVersion bool
 	// SnapshotID, if not empty, is the String of the long snapshot to read.
 	SnapshotID string
+	// Background makes the request yield to those without it.
+	Background bool
 }
 
 // Item is a key with its value. An absent key has Version 0.
@@ -48,6 +50,8 @@ type ScanRequest struct {
 	HasReadVersion bool
 	// SnapshotID, if not empty, is the String of the long snapshot to read.
 	SnapshotID string
+	// Background makes the request yield to those without it.
+	Background bool
 }
 
 // ScanResponse is the result of a ScanRequest.

@@ -24,6 +24,8 @@ type Transaction struct {
 	Mutations      []Mutation
 	// Script, if not nil, runs last.
 	Script *Script
+	// Background makes the commit yield to the requests without it. It is not part of the content.
+	Background bool
 }
 
 // Range is the keys from Start up to but excluding End. An empty End means no upper bound.

@@ -110,10 +110,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
  public:
-  Connection(asio::io_context& context, Endpoint endpoint, std::string token)
+  Connection(asio::io_context& context, Endpoint endpoint, std::string token, bool is_background)
       : context_(context),
         endpoint_(std::move(endpoint)),
         token_(std::move(token)),
+        is_background_(is_background),
         socket_(context),
         address_timer_(context) {}
 
@@ -243,8 +244,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void Authenticate() {
     ReadInput();
-    is_ready_ = token_.empty();
-    if (!is_ready_) Command().Add("AUTH", "default", token_).Encode({}, writing_);
+    is_ready_ = token_.empty() && !is_background_;
+    if (!is_ready_) Command().Add("AUTH", is_background_ ? "background" : "default", token_).Encode({}, writing_);
     is_writing_ = true;
     Write();
   }
@@ -317,6 +318,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::io_context& context_;
   Endpoint endpoint_;
   std::string token_;
+  bool is_background_;
   std::shared_ptr<Lookup> lookup_;
   tcp::socket socket_;
   std::list<tcp::endpoint> untried_addresses_;
@@ -341,7 +343,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 class AsioTransport final : public Transport {
  public:
   explicit AsioTransport(const ClientOptions& options)
-      : token_(options.token), connections_(2 * options.endpoints.size()) {
+      : token_(options.token), is_background_(options.background), connections_(2 * options.endpoints.size()) {
     for (const std::string& address : options.endpoints) {
       bool is_loopback = endpoints_.emplace_back(address).is_loopback;
       if (!token_.empty() && options.tls_ca_file.empty() && !options.insecure && !is_loopback) {
@@ -363,6 +365,7 @@ class AsioTransport final : public Transport {
     auto sibling = std::make_unique<AsioTransport>(ClientOptions());
     sibling->tls_ = tls_;
     sibling->token_ = token_;
+    sibling->is_background_ = is_background_;
     sibling->endpoints_ = endpoints_;
     sibling->connections_.resize(connections_.size());
     return sibling;
@@ -392,7 +395,8 @@ class AsioTransport final : public Transport {
     std::shared_ptr<Connection>& connection = connections_[connection_index];
     if (!connection || connection->IsClosed()) {
       try {
-        connection = std::make_shared<Connection>(context_, endpoints_[connection_index % endpoints_.size()], token_);
+        connection = std::make_shared<Connection>(context_, endpoints_[connection_index % endpoints_.size()], token_,
+                                                  is_background_);
         connection->Connect(tls_.get());
       } catch (const std::system_error& error) {
         // The first socket or timer makes Asio open its own file descriptors, and it throws if none is free.
@@ -430,6 +434,7 @@ class AsioTransport final : public Transport {
   asio::io_context context_{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_{context_.get_executor()};
   std::string token_;
+  bool is_background_;
   std::vector<Endpoint> endpoints_;
   std::vector<std::shared_ptr<Connection>> connections_;
   std::list<asio::steady_timer> timers_;

@@ -36,10 +36,7 @@ namespace Seqkv
                         .GetAwaiter().GetResult();
                 }
                 reader = new ReplyReader(stream, _ => { });
-                if (!string.IsNullOrEmpty(options.Token))
-                {
-                    Call(new Command().Add("AUTH").Add("default").Add(options.Token));
-                }
+                if (options.CreateAuthCommand() is Command auth) Call(auth);
             }
             catch
             {

@@ -17,6 +17,13 @@ namespace Seqkv
         public X509Certificate2Collection? TlsAuthorities { get; set; }
         /// <summary>Allows sending Token beyond loopback without TLS.</summary>
         public bool Insecure { get; set; }
+        /// <summary>Makes all requests yield to those without it, as a job should.</summary>
+        public bool Background { get; set; }
+
+        /// <summary>Returns the first command of a connection, or null if it needs none.</summary>
+        internal Command? CreateAuthCommand() => string.IsNullOrEmpty(Token) && !Background
+            ? null
+            : new Command().Add("AUTH").Add(Background ? "background" : "default").Add(Token ?? "");
     }
 
     public sealed class TransactionOptions

@@ -197,9 +197,9 @@ namespace Seqkv
                 using Stream connected = options.TlsAuthorities == null ? plaintext : await Tls
                     .StartAsync(plaintext, address.DnsSafeHost, options.TlsAuthorities).ConfigureAwait(false);
                 var reader = new ReplyReader(connected, RecordPartialInput);
-                if (!string.IsNullOrEmpty(options.Token))
+                if (options.CreateAuthCommand() is Command auth)
                 {
-                    new Command().Add("AUTH").Add("default").Add(options.Token).Encode(new Command(), writing);
+                    auth.Encode(new Command(), writing);
                     await connected.WriteAsync(writing.WrittenMemory).ConfigureAwait(false);
                     ThrowIfError(await reader.ReadAsync().ConfigureAwait(false));
                 }

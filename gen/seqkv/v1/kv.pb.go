@@ -366,7 +366,9 @@ type ReadRequest struct {
 	// A version that an earlier read returned. Without it, the read sees every acknowledged commit.
 	ReadVersion *uint64 `protobuf:"varint,2,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
 	// Read from a snapshot that CreateSnapshot returned.
-	SnapshotId    *string `protobuf:"bytes,10,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
+	SnapshotId *string `protobuf:"bytes,10,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
+	// Yield to the requests without it, as a job should.
+	Background    bool `protobuf:"varint,11,opt,name=background,proto3" json:"background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +422,13 @@ func (x *ReadRequest) GetSnapshotId() string {
 		return *x.SnapshotId
 	}
 	return ""
+}
+
+func (x *ReadRequest) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
 }
 
 type ReadResponse struct {
@@ -506,7 +515,9 @@ type ScanRequest struct {
 	Reverse     bool    `protobuf:"varint,5,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	ReadVersion *uint64 `protobuf:"varint,6,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
 	// Read from a snapshot that CreateSnapshot returned.
-	SnapshotId    *string `protobuf:"bytes,10,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
+	SnapshotId *string `protobuf:"bytes,10,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
+	// Yield to the requests without it, as a job should.
+	Background    bool `protobuf:"varint,11,opt,name=background,proto3" json:"background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,6 +599,13 @@ func (x *ScanRequest) GetSnapshotId() string {
 		return *x.SnapshotId
 	}
 	return ""
+}
+
+func (x *ScanRequest) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
 }
 
 type CreateSnapshotRequest struct {
@@ -1359,8 +1377,10 @@ type CommitRequest struct {
 	Mutations []*Mutation `protobuf:"bytes,7,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// The idempotency key expires this long after the commit.
 	IdempotencyTtl *durationpb.Duration `protobuf:"bytes,8,opt,name=idempotency_ttl,json=idempotencyTtl,proto3" json:"idempotency_ttl,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Yield to the requests without it, as a job should. It is not part of the content, so a resend may differ in it.
+	Background    bool `protobuf:"varint,11,opt,name=background,proto3" json:"background,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -1447,6 +1467,13 @@ func (x *CommitRequest) GetIdempotencyTtl() *durationpb.Duration {
 		return x.IdempotencyTtl
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
 }
 
 type CommitResponse struct {
@@ -3203,20 +3230,23 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06exists\x18\x04 \x01(\bR\x06exists\x12;\n" +
 	"\vexpire_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"expireTime\"\x90\x01\n" +
+	"expireTime\"\xb0\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12&\n" +
 	"\fread_version\x18\x02 \x01(\x04H\x00R\vreadVersion\x88\x01\x01\x12$\n" +
 	"\vsnapshot_id\x18\n" +
 	" \x01(\tH\x01R\n" +
-	"snapshotId\x88\x01\x01B\x0f\n" +
+	"snapshotId\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"background\x18\v \x01(\bR\n" +
+	"backgroundB\x0f\n" +
 	"\r_read_versionB\x0e\n" +
 	"\f_snapshot_id\"\xc6\x01\n" +
 	"\fReadResponse\x12!\n" +
 	"\fread_version\x18\x01 \x01(\x04R\vreadVersion\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12)\n" +
 	"\aentries\x18\x03 \x03(\v2\x0f.seqkv.v1.EntryR\aentries\x12A\n" +
-	"\x1dexpiry_clock_lag_microseconds\x18\x0f \x01(\x03R\x1aexpiryClockLagMicroseconds\"\xec\x01\n" +
+	"\x1dexpiry_clock_lag_microseconds\x18\x0f \x01(\x03R\x1aexpiryClockLagMicroseconds\"\x8c\x02\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -3226,7 +3256,10 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\fread_version\x18\x06 \x01(\x04H\x00R\vreadVersion\x88\x01\x01\x12$\n" +
 	"\vsnapshot_id\x18\n" +
 	" \x01(\tH\x01R\n" +
-	"snapshotId\x88\x01\x01B\x0f\n" +
+	"snapshotId\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"background\x18\v \x01(\bR\n" +
+	"backgroundB\x0f\n" +
 	"\r_read_versionB\x0e\n" +
 	"\f_snapshot_id\"\x17\n" +
 	"\x15CreateSnapshotRequest\"\\\n" +
@@ -3278,7 +3311,7 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\fdelete_range\x18\x03 \x01(\v2\x0f.seqkv.v1.RangeH\x00R\vdeleteRange\x12!\n" +
 	"\x03add\x18\x04 \x01(\v2\r.seqkv.v1.AddH\x00R\x03add\x12*\n" +
 	"\x06script\x18\x14 \x01(\v2\x10.seqkv.v1.ScriptH\x00R\x06scriptB\v\n" +
-	"\toperation\"\xab\x03\n" +
+	"\toperation\"\xcb\x03\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12,\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fH\x00R\x0eidempotencyKey\x88\x01\x01\x12&\n" +
@@ -3290,7 +3323,10 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"conditions\x18\x06 \x03(\v2\x13.seqkv.v1.ConditionR\n" +
 	"conditions\x120\n" +
 	"\tmutations\x18\a \x03(\v2\x12.seqkv.v1.MutationR\tmutations\x12B\n" +
-	"\x0fidempotency_ttl\x18\b \x01(\v2\x19.google.protobuf.DurationR\x0eidempotencyTtlB\x12\n" +
+	"\x0fidempotency_ttl\x18\b \x01(\v2\x19.google.protobuf.DurationR\x0eidempotencyTtl\x12\x1e\n" +
+	"\n" +
+	"background\x18\v \x01(\bR\n" +
+	"backgroundB\x12\n" +
 	"\x10_idempotency_keyB\x0f\n" +
 	"\r_read_version\"=\n" +
 	"\x0eCommitResponse\x12+\n" +

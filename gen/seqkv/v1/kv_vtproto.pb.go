@@ -86,6 +86,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 		return (*ReadRequest)(nil)
 	}
 	r := new(ReadRequest)
+	r.Background = m.Background
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -147,6 +148,7 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r := new(ScanRequest)
 	r.Limit = m.Limit
 	r.Reverse = m.Reverse
+	r.Background = m.Background
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -521,6 +523,7 @@ func (m *CommitRequest) CloneVT() *CommitRequest {
 	r := new(CommitRequest)
 	r.TransactionId = m.TransactionId
 	r.IdempotencyTtl = (*durationpb.Duration)((*durationpb1.Duration)(m.IdempotencyTtl).CloneVT())
+	r.Background = m.Background
 	if rhs := m.IdempotencyKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1292,6 +1295,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 	if p, q := this.SnapshotId, that.SnapshotId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.Background != that.Background {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1369,6 +1375,9 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 		return false
 	}
 	if p, q := this.SnapshotId, that.SnapshotId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Background != that.Background {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1928,6 +1937,9 @@ func (this *CommitRequest) EqualVT(that *CommitRequest) bool {
 		}
 	}
 	if !(*durationpb1.Duration)(this.IdempotencyTtl).EqualVT((*durationpb1.Duration)(that.IdempotencyTtl)) {
+		return false
+	}
+	if this.Background != that.Background {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2935,6 +2947,16 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Background {
+		i--
+		if m.Background {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.SnapshotId != nil {
 		i -= len(*m.SnapshotId)
 		copy(dAtA[i:], *m.SnapshotId)
@@ -3050,6 +3072,16 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Background {
+		i--
+		if m.Background {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.SnapshotId != nil {
 		i -= len(*m.SnapshotId)
@@ -3827,6 +3859,16 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Background {
+		i--
+		if m.Background {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.IdempotencyTtl != nil {
 		size, err := (*durationpb1.Duration)(m.IdempotencyTtl).MarshalToSizedBufferVT(dAtA[:i])
@@ -5523,6 +5565,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 		l = len(*m.SnapshotId)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Background {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5583,6 +5628,9 @@ func (m *ScanRequest) SizeVT() (n int) {
 	if m.SnapshotId != nil {
 		l = len(*m.SnapshotId)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Background {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5927,6 +5975,9 @@ func (m *CommitRequest) SizeVT() (n int) {
 	if m.IdempotencyTtl != nil {
 		l = (*durationpb1.Duration)(m.IdempotencyTtl).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Background {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6980,6 +7031,26 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.SnapshotId = &s
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Background", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Background = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7380,6 +7451,26 @@ func (m *ScanRequest) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.SnapshotId = &s
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Background", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Background = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9202,6 +9293,26 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Background", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Background = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13504,6 +13615,26 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			s := stringValue
 			m.SnapshotId = &s
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Background", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Background = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13903,6 +14034,26 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			s := stringValue
 			m.SnapshotId = &s
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Background", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Background = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15720,6 +15871,26 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Background", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Background = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

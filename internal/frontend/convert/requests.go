@@ -51,6 +51,7 @@ func DecodeID(text string) (txn.ID, error) {
 func EncodeReadRequest(request txn.ReadRequest) *seqkvv1.ReadRequest {
 	return &seqkvv1.ReadRequest{
 		SnapshotId:  encodeOptional(request.SnapshotID, request.SnapshotID != ""),
+		Background:  request.Background,
 		Keys:        request.Keys,
 		ReadVersion: encodeOptional(request.ReadVersion, request.HasReadVersion),
 	}
@@ -60,6 +61,7 @@ func EncodeReadRequest(request txn.ReadRequest) *seqkvv1.ReadRequest {
 func DecodeReadRequest(message *seqkvv1.ReadRequest) txn.ReadRequest {
 	return txn.ReadRequest{
 		SnapshotID:     message.GetSnapshotId(),
+		Background:     message.Background,
 		Keys:           message.Keys,
 		ReadVersion:    message.GetReadVersion(),
 		HasReadVersion: message.ReadVersion != nil,
@@ -70,6 +72,7 @@ func DecodeReadRequest(message *seqkvv1.ReadRequest) txn.ReadRequest {
 func EncodeScanRequest(request txn.ScanRequest) *seqkvv1.ScanRequest {
 	return &seqkvv1.ScanRequest{
 		SnapshotId:  encodeOptional(request.SnapshotID, request.SnapshotID != ""),
+		Background:  request.Background,
 		Prefix:      request.Prefix,
 		Start:       request.Start,
 		End:         request.End,
@@ -83,6 +86,7 @@ func EncodeScanRequest(request txn.ScanRequest) *seqkvv1.ScanRequest {
 func DecodeScanRequest(message *seqkvv1.ScanRequest) txn.ScanRequest {
 	return txn.ScanRequest{
 		SnapshotID:     message.GetSnapshotId(),
+		Background:     message.Background,
 		Prefix:         message.Prefix,
 		Start:          message.Start,
 		End:            message.End,
@@ -104,6 +108,7 @@ func EncodeTransaction(transaction *txn.Transaction) *seqkvv1.CommitRequest {
 		ReadRanges:     mapSlice(transaction.ReadRanges, encodeRange),
 		Conditions:     mapSlice(transaction.Conditions, encodeCondition),
 		Mutations:      appendScript(mapSlice(transaction.Mutations, encodeMutation), transaction.Script),
+		Background:     transaction.Background,
 	}
 }
 
@@ -132,6 +137,7 @@ func DecodeTransaction(message *seqkvv1.CommitRequest) (*txn.Transaction, error)
 		Conditions:     mapSlice(message.Conditions, decodeCondition),
 		Mutations:      mapSlice(mutations, decodeMutation),
 		Script:         script,
+		Background:     message.Background,
 	}, nil
 }
 

@@ -15,31 +15,38 @@ const (
 	redisVersion = "7.2.0"
 	// maxClientNameBytes limits the name that a connection keeps.
 	maxClientNameBytes = 256
+	// backgroundUser is the user name that gives a connection background priority. Every Redis client can send it.
+	backgroundUser = "background"
 )
 
 // configValues has the settings that stock tools ask for.
 var configValues = map[string]string{"appendonly": "yes", "appendfsync": "always", "save": "", "databases": "1"}
 
 // authenticate makes token that of the connection. A refused token leaves the previous one in effect.
-func (c *connection) authenticate(token []byte) error {
+func (c *connection) authenticate(user, token []byte) error {
 	session := c.server.gateway.NewSession(string(token), c.conn.RemoteAddr().String())
 	if _, err := session.GetPrincipal(); err != nil {
 		return redisError("WRONGPASS unknown token")
 	}
+	session.Background = string(user) == backgroundUser
 	c.session.CloseWatches()
 	c.session = session
 	c.setAuthenticated()
 	return nil
 }
 
-// serveAuth serves "AUTH [user] token". The user is ignored. Like Redis, a node without tokens accepts any token
-// only in the form with a user.
+// serveAuth serves "AUTH [user] token". Any user but backgroundUser is ignored. Like Redis, a node without tokens
+// accepts any token only in the form with a user.
 func (c *connection) serveAuth(arguments [][]byte) error {
 	if len(arguments) == 1 && c.server.gateway.Policy.Tokens == nil {
 		return redisError("ERR AUTH <password> called without any password configured for the default user. " +
 			"Are you sure your configuration is correct?")
 	}
-	err := c.authenticate(arguments[len(arguments)-1])
+	var user []byte
+	if len(arguments) == 2 {
+		user = arguments[0]
+	}
+	err := c.authenticate(user, arguments[len(arguments)-1])
 	if err == nil {
 		c.replies.writeStatus("OK")
 	}
@@ -67,7 +74,7 @@ func (c *connection) serveHello(arguments [][]byte) error {
 		var err error
 		switch option := strings.ToUpper(string(arguments[0])); {
 		case option == "AUTH" && len(arguments) > 2:
-			err, arguments = c.authenticate(arguments[2]), arguments[3:]
+			err, arguments = c.authenticate(arguments[1], arguments[2]), arguments[3:]
 		case option == "SETNAME" && len(arguments) > 1:
 			err, arguments = c.setName(arguments[1]), arguments[2:]
 		default:

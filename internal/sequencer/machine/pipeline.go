@@ -41,6 +41,7 @@ type pendingBatch struct {
 type pipeline struct {
 	backgroundReader
 	detachedReader
+	jobMeter
 	// batches[i] has sequence acknowledgedSequence+1+i. The first resolvedCount are in flight.
 	batches              []pendingBatch
 	resolvedCount        int
@@ -175,6 +176,7 @@ func (m *Machine) resolveBatch() {
 	b.stageStart = m.now.Monotonic
 	m.resolvedCount++
 	m.environment.Commit(write)
+	m.observeJobs(b.Batch, write)
 	windowBytes.Set(float64(m.resolver.GetWindowBytes()))
 }
 

@@ -16,6 +16,8 @@ type Batch struct {
 	ReservationCounts reservation.Counts
 	// Counts is set by Resolve. It has the number of entries per status, including StatusSkipped.
 	Counts [txn.StatusExpired]int
+	// JobCost is set by Resolve. It is the sum of txn.Entry.GetJobCost over the commits.
+	JobCost int
 	// MalformedCount is the number of entries that could not be decoded. They have no effect.
 	MalformedCount int
 	// ExpiredKeys is set by Resolve.

@@ -228,7 +228,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 		write.Results = store.AppendScriptResult(write.Results, status, r.detail, r.scriptWrites)
 		b.Counts[status]++
 		if status == txn.StatusCommitted {
-			it.isCommitted = true
+			it.isCommitted, b.JobCost = true, b.JobCost+it.entry.GetJobCost()
 		}
 	}
 	r.cacheOperands(b)

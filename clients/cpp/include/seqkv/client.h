@@ -242,6 +242,8 @@ struct ClientOptions {
   std::string tls_ca_file;
   // Allows sending the token beyond loopback without TLS.
   bool insecure = false;
+  // Makes all requests yield to those without it, as a job should.
+  bool background = false;
 };
 
 // A client of one or several nodes, with one thread and one connection per node. Threads can share it.

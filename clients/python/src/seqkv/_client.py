@@ -25,14 +25,17 @@ class Client:
         token: str | None = None,
         tls: ssl.SSLContext | None = None,
         insecure: bool = False,
+        background: bool = False,
     ) -> None:
         """`endpoints` are host:port addresses of `seqkv node --resp-listen`, in order of preference.
 
         `tls` turns TLS on: `ssl.create_default_context(cafile="ca.crt")`. `insecure` allows sending `token`
-        beyond loopback without it.
+        beyond loopback without it. `background` makes all requests yield to those without it, as a job should.
         """
         addresses = endpoints.split(",") if isinstance(endpoints, str) else endpoints
-        self._create_nodes: Callable[[], NodeSet] = lambda: NodeSet([Node(a, token, tls, insecure) for a in addresses])
+        self._create_nodes: Callable[[], NodeSet] = lambda: NodeSet(
+            [Node(address, token, tls, insecure, background) for address in addresses]
+        )
         self._nodes = self._create_nodes()
 
     def __enter__(self) -> "Client":

@@ -50,7 +50,9 @@ def is_loopback(host: str) -> bool:
 class Node:
     """The idle connections to one node."""
 
-    def __init__(self, endpoint: str, token: str | None, tls: ssl.SSLContext | None, insecure: bool) -> None:
+    def __init__(
+        self, endpoint: str, token: str | None, tls: ssl.SSLContext | None, insecure: bool, background: bool
+    ) -> None:
         host, _, port = endpoint.rpartition(":")
         if not host or not port.isdecimal() or int(port) > 65535:
             raise ValueError(f"endpoint is {endpoint!r}, expected host:port")
@@ -63,13 +65,15 @@ class Node:
         )
         if token and tls is None and not insecure and not is_loopback(self._host):
             raise ValueError(f"cannot send a token to {endpoint} without TLS; set tls or insecure")
+        self._background = background
         self._idle_connections: deque[Connection] = deque()
 
     def connect(self, timeout: float) -> Connection:
         connection = Connection(self._host, self._port, self._tls, timeout)
         try:
-            if self._token:
-                connection.call(encode_command(("AUTH", "default", self._token)), timeout)
+            if self._token or self._background:
+                user = "background" if self._background else "default"
+                connection.call(encode_command(("AUTH", user, self._token or "")), timeout)
         except BaseException:
             connection.close()
             raise
