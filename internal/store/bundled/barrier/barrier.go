@@ -34,6 +34,8 @@ type Barrier interface {
 type Request struct {
 	// IsFresh asks for a head that covers every batch acknowledged before the call. Otherwise it is only committed.
 	IsFresh bool
+	// MinSequence is a committed batch that the head should reach if it need not be fresh.
+	MinSequence uint64
 	// Queries are results of recent.Query.Encode.
 	Queries [][]byte
 	// isForwarded says that another process has asked, because it does not reach the leader.
@@ -50,13 +52,15 @@ func FetchHead(ctx context.Context, source Barrier) (partition.Head, error) {
 	return result.Head, err
 }
 
-// Result is the last committed batch of a leader, and its writes.
+// Result is the last committed batch of one replica, and its writes.
 type Result struct {
 	partition.Head
-	// Writes is nil if the leader has answered no query.
+	// Writes is nil if that replica has answered no query.
 	Writes *clusterpb.RecentWrites
-	// interval is that of the leader's reply, or zero.
+	// interval is the longest that the replies name, or zero.
 	interval time.Duration
+	// isWithoutLeader says that followers alone have confirmed the result.
+	isWithoutLeader bool
 }
 
 // Round is one exchange with the commit log, shared by the requests that arrived before it was sent.
@@ -65,9 +69,12 @@ type Round struct {
 	start time.Time
 	// These fields combine the requests, and do not change once the round is sent.
 	isFresh, mayForward bool
+	minSequence         uint64
 	queries             [][]byte
 	queryBytes          int
 
+	// isPaced is false for a round that sends no message.
+	isPaced bool
 	// onFinish runs after done is closed.
 	onFinish   func()
 	isFinished atomic.Bool
@@ -83,6 +90,7 @@ func newRound() *Round {
 // addRequest returns answerIndex as in Barrier.Start.
 func (r *Round) addRequest(request Request) (answerIndex int) {
 	r.isFresh, r.mayForward = r.isFresh || request.IsFresh, r.mayForward || !request.isForwarded
+	r.minSequence = max(r.minSequence, request.MinSequence)
 	queryBytes := r.queryBytes
 	for _, query := range request.Queries {
 		queryBytes += len(query)

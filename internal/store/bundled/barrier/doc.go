@@ -1,8 +1,8 @@
 // Package barrier is the freshness barrier: it finds a batch at or after every batch that was acknowledged before a
 // read began. Its correctness depends on no clock.
 //
-// Quorum shares one Round among the reads of a pacing interval. A probe asks the leader of partition 0 for its committed
-// batch and the other replicas for their terms, all at once, and ends with the first majority that includes the leader.
-// The leader also answers the round's queries for recent writes. A process that does not reach the leader has another
-// replica make the probe.
+// Quorum shares one Round among the reads of a pacing interval. A probe asks the replicas of partition 0 at once. Each
+// answers with a committed batch and the round's recent writes through it, and the probe ends with the first majority
+// that consensus.SelectReadVote accepts. After a failure or a timeout, further probes rely on the leader, and a process
+// that does not reach the leader has another replica make one.
 package barrier

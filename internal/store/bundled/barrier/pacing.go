@@ -9,14 +9,14 @@ import (
 	"github.com/seqkv/seqkv/internal/timing"
 )
 
-// Every router asks the leader, whose cost is mostly per frame. So the leader measures the rate of all probes, and its
+// Every router asks the same replicas, whose cost is mostly per frame. So each measures the rate of all probes, and its
 // replies name the interval that keeps it within maxProbeRate. That is the floor of each flow.Pacer for reads, which by
 // itself would react only to a queue. See journal/recent-writes.md.
 
 const (
 	// maxProbeRate is in probes per second.
 	maxProbeRate = 6000
-	// minInterval is the shortest interval that a leader names.
+	// minInterval is the shortest interval that a replica names.
 	minInterval = 100 * time.Microsecond
 	// PacedFrameCount is flow.Pacer.InFlightCount for the frames of reads.
 	PacedFrameCount = 32
@@ -46,6 +46,6 @@ func (c *intervalController) addProbe(now time.Time) time.Duration {
 
 // GetMinInterval implements Barrier.
 func (b *Quorum) GetMinInterval() time.Duration {
-	// A leader of protocol version 5 names none.
+	// A replica of protocol version 5 names none.
 	return cmp.Or(time.Duration(b.namedInterval.Load()), membership.MaxCoalescingInterval)
 }

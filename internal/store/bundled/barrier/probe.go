@@ -9,85 +9,73 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
-	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-var errNoMajority = txn.ErrUnavailable.Withf("no majority of the commit log has confirmed the term of its leader")
+var errNoMajority = txn.ErrUnavailable.Withf("no majority of the commit log has confirmed its last batch")
 
-// probe is one attempt of a round. If each voter of a majority is seen in the leader's term or an earlier one after
-// the round was sent, then no later leader had committed anything when its reads began. The leader's committed batch is
-// then at or after every acknowledged one.
+// probe is one attempt of a round. consensus.SelectReadVote decides whether its votes make a head fresh.
 type probe struct {
-	round      *Round
+	round *Round
+	mode  consensus.ReadMode
+	// leaderName is the replica without which a probe of consensus.ReadConfirmedByLeader fails.
 	leaderName string
 	// onFailure is called at most once, if the probe cannot finish round.
 	onFailure func(error)
 
 	mutex sync.Mutex
-	// leader is nil until the leader has answered.
-	leader *clusterpb.ProbeReply
-	terms  []observedTerm
+	// votes and replies have the same order.
+	votes   []consensus.ReadVote
+	replies []*clusterpb.ProbeReply
 	// pendingCount is the number of outstanding votes, or zero once the probe has ended.
 	pendingCount int
 }
 
-// observedTerm is the term in which the replica on the process with name was seen.
-type observedTerm struct {
-	name string
-	term uint64
-}
-
-// startProbe runs a probe without a goroutine of its own. Unless mustAskAll is set, a follower whose own term completes
-// the quorum asks only the leader. onFailure may run on the calling goroutine.
-func (b *Quorum) startProbe(round *Round, view *membership.View, mustAskAll bool, onFailure func(error)) {
-	leader := view.GetLeader(0)
-	if leader.Name == "" {
-		onFailure(membership.ErrNoLeader)
+// startProbe asks the replicas with names, without a goroutine of its own. p.onFailure may run on the calling goroutine.
+func (b *Quorum) startProbe(p *probe, view *membership.View, names []string) {
+	p.leaderName, p.pendingCount = view.GetLeader(0).Name, len(names)
+	if p.leaderName == "" {
+		p.onFailure(membership.ErrNoLeader)
 		return
 	}
-	followers := make([]string, 0, 4)
-	switch local := b.replicas.GetReplica(0); {
-	case !round.isFresh:
-	case !mustAskAll && !leader.IsLocal && local != nil && topology.GetQuorum(view.Topology) == 2:
-		followers = append(followers, view.Local.Name)
-	default:
-		followers = slices.DeleteFunc(topology.GetHolders(view.Topology.Partitions[0].Placement),
-			func(name string) bool { return name == leader.Name })
+	for _, name := range names {
+		if name != view.Local.Name {
+			requestVote(p, view, name)
+		}
 	}
-	p := &probe{round: round, leaderName: leader.Name, onFailure: onFailure, pendingCount: 1 + len(followers)}
-	for _, name := range followers {
-		b.requestVote(p, view, name, nil)
+	// The local replica is last, so that its lookups delay no message.
+	if name := view.Local.Name; slices.Contains(names, name) {
+		b.castVote(p.mode, p.round.queries, p.round.isPaced, func(reply *clusterpb.ProbeReply, err error) {
+			p.addVote(name, reply, err)
+		})
 	}
-	b.requestVote(p, view, leader.Name, round.queries)
 }
 
-// requestVote passes the vote of the replica on the process with name to p.
-func (b *Quorum) requestVote(p *probe, view *membership.View, name string, queries [][]byte) {
-	if name == view.Local.Name {
-		b.castVote(queries, func(vote *clusterpb.ProbeReply, err error) { p.addVote(name, vote, err) })
-		return
-	}
+// requestVote passes the vote of the replica on the peer with name to p.
+func requestVote(p *probe, view *membership.View, name string) {
 	caller := view.Peers[name].GetLink(membership.LinkControl)
 	if caller == nil {
 		p.addVote(name, nil, membership.ErrNoLeader)
 		return
 	}
-	request := &clusterpb.Probe{Queries: queries}
+	request := &clusterpb.Probe{Mode: uint32(p.mode)}
+	if name == p.leaderName || p.mode != consensus.ReadConfirmedByLeader {
+		request.Queries = p.round.queries
+	}
 	caller.Start(wire.Frame{Type: transport.TypeProbeTerm}, request, func(frame wire.Frame, err error) {
-		vote := &clusterpb.ProbeReply{}
+		reply := &clusterpb.ProbeReply{}
 		if err == nil {
-			err = caller.Parse(frame, vote)
+			err = caller.Parse(frame, reply)
 		}
-		p.addVote(name, vote, err)
+		p.addVote(name, reply, err)
 	})
 	caller.Flush()
 }
 
-// addVote ends p once it has a majority, or can no longer get one.
-func (p *probe) addVote(name string, vote *clusterpb.ProbeReply, err error) {
+// addVote ends p once it has a result, or can no longer get one.
+func (p *probe) addVote(name string, reply *clusterpb.ProbeReply, err error) {
 	p.mutex.Lock()
 	if p.pendingCount == 0 {
 		p.mutex.Unlock()
@@ -95,24 +83,17 @@ func (p *probe) addVote(name string, vote *clusterpb.ProbeReply, err error) {
 	}
 	p.pendingCount--
 	if err == nil {
-		p.terms = append(p.terms, observedTerm{name: name, term: vote.Term})
+		p.votes, p.replies = append(p.votes, decodeVote(name, reply)), append(p.replies, reply)
 	}
-	if name == p.leaderName && err == nil && vote.Head != nil {
-		p.leader = vote
-	} else if name == p.leaderName {
-		p.pendingCount = 0
-	}
-	isConfirmed := p.leader != nil && (!p.round.isFresh || p.hasMajority())
-	if isConfirmed {
+	selected := p.selectReply()
+	if selected >= 0 || (name == p.leaderName && p.mode == consensus.ReadConfirmedByLeader && reply.GetHead() == nil) {
 		p.pendingCount = 0
 	}
 	hasEnded := p.pendingCount == 0
 	p.mutex.Unlock()
 	switch {
-	case isConfirmed:
-		head := partition.Head{Sequence: p.leader.Head.Sequence, Version: p.leader.Head.Version}
-		interval := time.Duration(p.leader.Interval) * time.Microsecond
-		p.round.finish(Result{Head: head, Writes: p.leader.Writes, interval: interval}, nil)
+	case selected >= 0:
+		p.round.finish(p.newResult(p.replies[selected]), nil)
 	case hasEnded && err != nil:
 		p.onFailure(err)
 	case hasEnded:
@@ -120,70 +101,28 @@ func (p *probe) addVote(name string, vote *clusterpb.ProbeReply, err error) {
 	}
 }
 
-// hasMajority requires p.mutex and p.leader.
-func (p *probe) hasMajority() bool {
-	count := 0
-	for _, observed := range p.terms {
-		if observed.term <= p.leader.Term && slices.Contains(p.leader.Voters, observed.name) {
-			count++
-		}
+// selectReply returns the index of the reply that finishes the round, or -1. It requires p.mutex.
+func (p *probe) selectReply() int {
+	if p.round.isFresh {
+		return consensus.SelectReadVote(p.votes)
 	}
-	return count > len(p.leader.Voters)/2
-}
-
-// castVote calls done, possibly on the calling goroutine, with what the local replica of partition 0 knows now. Only a
-// leader answers queries.
-func (b *Quorum) castVote(queries [][]byte, done func(*clusterpb.ProbeReply, error)) {
-	local, err := b.replicas.RequireReplica(0)
-	if err != nil {
-		done(nil, err)
-		return
-	}
-	// In this order, an entry of the leader's term is at or below the commit index.
-	appliedTerm := local.GetAppliedTerm()
-	status := local.Log.GetStatus()
-	vote := &clusterpb.ProbeReply{Term: status.Leader.Term}
-	switch {
-	case status.Role == consensus.RoleFollower, status.Role == consensus.RoleCandidate:
-		done(vote, nil)
-	case status.Role == consensus.RoleLeader && appliedTerm == vote.Term:
-		for _, member := range status.Members {
-			if !member.IsLearner {
-				vote.Voters = append(vote.Voters, member.Name)
-			}
-		}
-		local.NotifyHead(status.CommitIndex, func(committed partition.Head, err error) {
-			vote.Head = &clusterpb.Head{Sequence: committed.Sequence, Version: committed.Version}
-			if err != nil || len(queries) == 0 {
-				done(vote, err)
-				return
-			}
-			b.index.Answer(committed, queries, func(writes *clusterpb.RecentWrites) {
-				vote.Writes = writes
-				done(vote, nil)
-			})
-		})
-	default:
-		// A recovering replica may have forgotten a higher term.
-		done(nil, membership.ErrNoLeader)
-	}
-}
-
-// ServeProbe answers a peer's transport.TypeProbeTerm request.
-func (b *Quorum) ServeProbe(conn *wire.Conn, frame wire.Frame) error {
-	if len(frame.Body) > maxProbeBytes {
-		return txn.ErrMalformed.Withf("probe has %d bytes, limit is %d", len(frame.Body), maxProbeBytes)
-	}
-	var request clusterpb.Probe
-	if err := conn.Parse(frame, &request); err != nil {
-		return err
-	}
-	interval := b.intervals.addProbe(time.Now())
-	b.castVote(request.Queries, func(vote *clusterpb.ProbeReply, err error) {
-		if err == nil && vote.Head != nil {
-			vote.Interval = uint32(interval.Microseconds())
-		}
-		conn.Reply(frame, vote, err)
+	return slices.IndexFunc(p.replies, func(reply *clusterpb.ProbeReply) bool {
+		return reply.Head != nil && (reply.Head.Sequence >= p.round.minSequence || p.pendingCount == 0)
 	})
-	return nil
+}
+
+// newResult requires that p has ended.
+func (p *probe) newResult(selected *clusterpb.ProbeReply) Result {
+	result := Result{
+		Head: partition.Head{Sequence: selected.Head.Sequence, Version: selected.Head.Version}, Writes: selected.Writes,
+		isWithoutLeader: !slices.ContainsFunc(p.votes, func(vote consensus.ReadVote) bool { return vote.IsLeader }),
+	}
+	for _, reply := range p.replies {
+		result.interval = max(result.interval, time.Duration(reply.Interval)*time.Microsecond)
+		// A replica that has only just been asked has no index yet.
+		if result.Writes == nil && reply.Head.EqualVT(selected.Head) {
+			result.Writes = reply.Writes
+		}
+	}
+	return result
 }

@@ -8,9 +8,9 @@ import (
 
 	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
-	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -34,7 +34,7 @@ type Quorum struct {
 	index    WriteIndex
 
 	intervals intervalController
-	// namedInterval is the last interval that a leader has named, in nanoseconds.
+	// namedInterval is the last interval that the replicas have named, in nanoseconds.
 	namedInterval atomic.Int64
 
 	// mutex guards the pacing of the rounds.
@@ -43,6 +43,7 @@ type Quorum struct {
 	inFlightCount int
 	pacer         flow.Pacer
 	isTimerSet    bool
+	selector      replicaSelector
 }
 
 // NewQuorum returns a Quorum whose rounds fail once ctx ends. index may be nil if replicas never has partition 0.
@@ -60,16 +61,17 @@ func (b *Quorum) Start(request Request) (round *Round, answerIndex int, err erro
 	if view.IsQuorumUnreachable {
 		return nil, 0, ErrQuorumUnreachable
 	}
-	if !request.IsFresh && view.GetLeader(0).IsLocal {
-		// This sends no message, so it is not paced.
+	if !request.IsFresh && b.canAnswerLocally(request.MinSequence) {
 		round = newRound()
 		answerIndex, round.onFinish = round.addRequest(request), func() {}
-		b.startProbe(round, view, false, func(err error) { round.finish(Result{}, err) })
+		onFailure := func(err error) { round.finish(Result{}, err) }
+		b.startProbe(&probe{round: round, mode: consensus.ReadUnconfirmed, onFailure: onFailure}, view, []string{view.Local.Name})
 		return round, answerIndex, nil
 	}
 	b.mutex.Lock()
 	if b.next == nil {
 		b.next = newRound()
+		b.next.isPaced = true
 	}
 	round = b.next
 	answerIndex = round.addRequest(request)
@@ -77,12 +79,22 @@ func (b *Quorum) Start(request Request) (round *Round, answerIndex int, err erro
 	return round, answerIndex, nil
 }
 
+// canAnswerLocally reports whether the local replica would answer queries through the batch with minSequence.
+func (b *Quorum) canAnswerLocally(minSequence uint64) bool {
+	local := b.replicas.GetReplica(0)
+	if local == nil {
+		return false
+	}
+	vote, _ := local.Log.GetReadVote(consensus.ReadUnconfirmed)
+	return vote.Index != 0 && local.GetHead(vote.Index).Sequence >= minSequence
+}
+
 // getMaxInterval returns flow.Pacer.MaxInterval for the rounds.
 func getMaxInterval(view *membership.View) time.Duration {
 	leader := view.GetLeader(0)
 	nearest := leader.Peer
 	if leader.IsLocal {
-		for _, name := range topology.GetHolders(view.Topology.Partitions[0].Placement) {
+		for _, name := range listReplicas(view) {
 			if follower := view.Peers[name]; follower != nil &&
 				(nearest == nil || follower.GetRoundTrip() < nearest.GetRoundTrip()) {
 				nearest = follower
@@ -118,8 +130,9 @@ func (b *Quorum) sendAndUnlock() {
 	b.next = nil
 	b.pacer.ObserveSend(now)
 	b.inFlightCount++
+	selected := b.selector.selectReplicas(view, round.isFresh, b.pacer.MinInterval > minInterval)
 	b.mutex.Unlock()
-	b.sendRound(round, view, now)
+	b.sendRound(round, view, selected, now)
 }
 
 func (b *Quorum) sendDelayedRound() {
@@ -129,42 +142,56 @@ func (b *Quorum) sendDelayedRound() {
 }
 
 // sendRound makes the first probe, and starts retryRound if that fails or is late.
-func (b *Quorum) sendRound(round *Round, view *membership.View, now time.Time) {
-	leader, timeout := view.GetLeader(0), probeTimeout
-	if leader.Peer != nil {
+func (b *Quorum) sendRound(round *Round, view *membership.View, selected selection, now time.Time) {
+	leader, timeout, asksLeader := view.GetLeader(0), probeTimeout, selected.timeout == 0
+	if !asksLeader && round.isFresh {
+		timeout = selected.timeout
+	} else if leader.Peer != nil {
 		timeout += 2 * leader.Peer.GetRoundTrip()
 	}
-	var retryOnce sync.Once
-	retry := func(err error) { retryOnce.Do(func() { go b.retryRound(round, err) }) }
+	var isRetrying atomic.Bool
+	retry := func(err error) {
+		if !isRetrying.Swap(true) {
+			go b.retryRound(round, err)
+		}
+	}
 	// The timer starts last, because its retry can finish round before this function continues.
 	var timer atomic.Pointer[time.Timer]
 	round.onFinish = func() {
 		if started := timer.Load(); started != nil {
 			started.Stop()
 		}
-		if leader.IsLocal {
-			b.namedInterval.Store(int64(b.intervals.addProbe(time.Now())))
-		} else if round.result.interval != 0 {
+		if round.result.interval != 0 {
 			b.namedInterval.Store(int64(round.result.interval))
 		}
+		duration := time.Since(now)
 		b.mutex.Lock()
 		b.inFlightCount--
 		if round.err == nil {
-			b.pacer.ObserveRoundTrip(time.Since(now))
+			b.pacer.ObserveRoundTrip(duration)
+		}
+		if round.isFresh {
+			b.selector.observeRound(round.result.isWithoutLeader, isRetrying.Load(), duration)
 		}
 		b.sendAndUnlock()
 	}
 	timer.Store(time.AfterFunc(timeout, func() {
-		if caller := leader.Peer.GetLink(membership.LinkControl); caller != nil && caller.GetIdleTime() >= timeout {
+		if caller := leader.Peer.GetLink(membership.LinkControl); asksLeader && caller != nil && caller.GetIdleTime() >= timeout {
 			leader.Peer.MarkSuspect()
+		}
+		if !asksLeader {
+			b.mutex.Lock()
+			b.selector.observeRound(false, true, timeout)
+			b.mutex.Unlock()
 		}
 		retry(errProbeTimeout)
 	}))
-	if round.isFresh && (leader.Peer.IsSuspect(now) || !view.IsLive(leader.Name)) {
-		retry(membership.ErrNoLeader)
-	} else {
-		b.startProbe(round, view, false, retry)
+	if round.isFresh && asksLeader && (leader.Peer.IsSuspect(now) || !view.IsLive(leader.Name)) {
+		if retry(membership.ErrNoLeader); selected.mode == consensus.ReadConfirmedByLeader {
+			return
+		}
 	}
+	b.startProbe(&probe{round: round, mode: selected.mode, onFailure: retry}, view, selected.names)
 }
 
 // ServeBarrier answers the transport.TypeBarrier request of a peer that does not reach the leader.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
@@ -19,8 +20,8 @@ const probeTimeout = 40 * time.Millisecond
 
 var errProbeTimeout = txn.ErrUnavailable.Withf("the commit log has not answered a probe within %s", probeTimeout)
 
-// retryRound finishes round, whose first probe has failed with err or is late. It repeats the probe, and meanwhile asks
-// the other replicas in turn to make one.
+// retryRound finishes round, whose first probe has failed with err or is late. It makes probes that rely on the
+// leader, and meanwhile asks the other replicas in turn to make one.
 func (b *Quorum) retryRound(round *Round, err error) {
 	if !round.isFresh {
 		// Its reads can wait for their copies instead.
@@ -46,7 +47,8 @@ func (b *Quorum) retryRound(round *Round, err error) {
 		if view := b.getView(); view.GetLeader(0) != leader || time.Since(probeTime) >= timing.ResponseTimeout {
 			result := make(chan error, 1)
 			leader, failure, probeTime = view.GetLeader(0), result, time.Now()
-			b.startProbe(round, view, true, func(err error) { result <- err })
+			onFailure := func(err error) { result <- err }
+			b.startProbe(&probe{round: round, mode: consensus.ReadConfirmedByLeader, onFailure: onFailure}, view, listReplicas(view))
 		}
 		select {
 		case <-round.done:

@@ -26,8 +26,10 @@ const (
 // Probe asks a replica of partition 0 what it knows at one instant, without asking its peers.
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For the leader, each a recent.Query. A store of protocol version 5 ignores them.
-	Queries       [][]byte `protobuf:"bytes,3,rep,name=queries,proto3" json:"queries,omitempty"`
+	// Each a recent.Query. A store of protocol version 5 ignores them.
+	Queries [][]byte `protobuf:"bytes,3,rep,name=queries,proto3" json:"queries,omitempty"`
+	// A consensus.ReadMode. Protocol version 5 knows only zero.
+	Mode          uint32 `protobuf:"varint,4,opt,name=mode,proto3" json:"mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -69,18 +71,33 @@ func (x *Probe) GetQueries() [][]byte {
 	return nil
 }
 
+func (x *Probe) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+// ProbeReply is a consensus.ReadVote whose index is committed.
 type ProbeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	// Set by a leader that has committed in its term: its last committed batch and its voters.
+	// The last batch at or below index. Without it, the replica confirms only its term.
 	Head   *Head    `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
 	Voters []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
-	// Absent if there were no queries, or if the leader's index does not have head.
+	// Absent if there were no queries, or if the index of recent writes does not have head.
 	Writes *RecentWrites `protobuf:"bytes,5,opt,name=writes,proto3" json:"writes,omitempty"`
-	// The microseconds that the leader asks each router to leave between two probes. Protocol version 5 sends zero.
-	Interval      uint32 `protobuf:"varint,6,opt,name=interval,proto3" json:"interval,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The microseconds that the replica asks each router to leave between two probes. Protocol version 5 sends zero.
+	Interval uint32 `protobuf:"varint,6,opt,name=interval,proto3" json:"interval,omitempty"`
+	// In protocol version 5 only a leader sends a head, and it sends none of these.
+	IsFollower        bool   `protobuf:"varint,7,opt,name=is_follower,json=isFollower,proto3" json:"is_follower,omitempty"`
+	Index             uint64 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
+	PairedName        string `protobuf:"bytes,9,opt,name=paired_name,json=pairedName,proto3" json:"paired_name,omitempty"`
+	PairedIndex       uint64 `protobuf:"varint,10,opt,name=paired_index,json=pairedIndex,proto3" json:"paired_index,omitempty"`
+	AcknowledgedIndex uint64 `protobuf:"varint,11,opt,name=acknowledged_index,json=acknowledgedIndex,proto3" json:"acknowledged_index,omitempty"`
+	MembershipIndex   uint64 `protobuf:"varint,12,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -144,6 +161,48 @@ func (x *ProbeReply) GetWrites() *RecentWrites {
 func (x *ProbeReply) GetInterval() uint32 {
 	if x != nil {
 		return x.Interval
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetIsFollower() bool {
+	if x != nil {
+		return x.IsFollower
+	}
+	return false
+}
+
+func (x *ProbeReply) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetPairedName() string {
+	if x != nil {
+		return x.PairedName
+	}
+	return ""
+}
+
+func (x *ProbeReply) GetPairedIndex() uint64 {
+	if x != nil {
+		return x.PairedIndex
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetAcknowledgedIndex() uint64 {
+	if x != nil {
+		return x.AcknowledgedIndex
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetMembershipIndex() uint64 {
+	if x != nil {
+		return x.MembershipIndex
 	}
 	return 0
 }
@@ -225,16 +284,26 @@ var File_seqkv_cluster_v1_probe_proto protoreflect.FileDescriptor
 
 const file_seqkv_cluster_v1_probe_proto_rawDesc = "" +
 	"\n" +
-	"\x1cseqkv/cluster/v1/probe.proto\x12\x10seqkv.cluster.v1\x1a\x1eseqkv/cluster/v1/cluster.proto\"-\n" +
+	"\x1cseqkv/cluster/v1/probe.proto\x12\x10seqkv.cluster.v1\x1a\x1eseqkv/cluster/v1/cluster.proto\"A\n" +
 	"\x05Probe\x12\x18\n" +
-	"\aqueries\x18\x03 \x03(\fR\aqueriesJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xbe\x01\n" +
+	"\aqueries\x18\x03 \x03(\fR\aqueries\x12\x12\n" +
+	"\x04mode\x18\x04 \x01(\rR\x04modeJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x93\x03\n" +
 	"\n" +
 	"ProbeReply\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12*\n" +
 	"\x04head\x18\x02 \x01(\v2\x16.seqkv.cluster.v1.HeadR\x04head\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\tR\x06voters\x126\n" +
 	"\x06writes\x18\x05 \x01(\v2\x1e.seqkv.cluster.v1.RecentWritesR\x06writes\x12\x1a\n" +
-	"\binterval\x18\x06 \x01(\rR\bintervalJ\x04\b\x04\x10\x05\"\x7f\n" +
+	"\binterval\x18\x06 \x01(\rR\binterval\x12\x1f\n" +
+	"\vis_follower\x18\a \x01(\bR\n" +
+	"isFollower\x12\x14\n" +
+	"\x05index\x18\b \x01(\x04R\x05index\x12\x1f\n" +
+	"\vpaired_name\x18\t \x01(\tR\n" +
+	"pairedName\x12!\n" +
+	"\fpaired_index\x18\n" +
+	" \x01(\x04R\vpairedIndex\x12-\n" +
+	"\x12acknowledged_index\x18\v \x01(\x04R\x11acknowledgedIndex\x12)\n" +
+	"\x10membership_index\x18\f \x01(\x04R\x0fmembershipIndexJ\x04\b\x04\x10\x05\"\x7f\n" +
 	"\fRecentWrites\x12\x18\n" +
 	"\aanswers\x18\x01 \x03(\fR\aanswers\x12#\n" +
 	"\rfloor_version\x18\x02 \x01(\x04R\ffloorVersion\x12\x16\n" +

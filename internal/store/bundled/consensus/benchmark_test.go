@@ -51,28 +51,6 @@ func BenchmarkCommit(b *testing.B) {
 	}
 }
 
-func BenchmarkReadIndex(b *testing.B) {
-	c := startCluster(b, 3, nil)
-	for role, replica := range map[Role]*testReplica{RoleLeader: c.waitForLeader(), RoleFollower: c.getFollowers()[0]} {
-		b.Run(string(role)+"/serial", func(b *testing.B) {
-			for b.Loop() {
-				_, err := replica.awaitReadIndex(c.ctx)
-				require.NoError(b, err)
-			}
-		})
-		b.Run(string(role)+"/parallel", func(b *testing.B) {
-			b.SetParallelism(16)
-			b.RunParallel(func(iterations *testing.PB) {
-				for iterations.Next() {
-					if _, err := replica.awaitReadIndex(c.ctx); err != nil {
-						b.Error(err)
-					}
-				}
-			})
-		})
-	}
-}
-
 // BenchmarkLeaderChange times the events of a restart until the next commit.
 func BenchmarkLeaderChange(b *testing.B) {
 	c := startCluster(b, 3, useRealDisk(b, 0))

@@ -326,10 +326,13 @@ func (c *testCluster) compactLog(entry committedEntry, replicas ...*testReplica)
 	}
 }
 
-// awaitReadIndex is the blocking form of RequestReadIndex.
+// awaitReadIndex returns the read index with which a replica would catch up.
 func (r *testReplica) awaitReadIndex(ctx context.Context) (uint64, error) {
 	result := make(chan finishedRead, 1)
-	r.RequestReadIndex(func(index uint64, err error) { result <- finishedRead{index: index, err: err} })
+	done := func(index uint64, err error) { result <- finishedRead{index: index, err: err} }
+	if !r.update(func(state *replica) { state.requestRead(reader{done: done}) }) {
+		return 0, ErrClosed
+	}
 	select {
 	case read := <-result:
 		return read.index, read.err

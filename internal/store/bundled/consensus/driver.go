@@ -109,7 +109,7 @@ func (l *Log) runTicker() {
 		l.update(func(r *replica) {
 			r.isDiskFull = l.isSpaceLow.Load() || l.isWriteRefused.Load()
 			r.hasHungRead = l.hungReadCount.Load() > 0
-			r.isPairCommitEnabled = l.config.HasPairCommit
+			r.isPairCommitEnabled = l.config.HasPairCommit != nil && l.config.HasPairCommit()
 			r.tick()
 			if r.now%housekeepingTicks == 0 {
 				l.closeIdleLinks()

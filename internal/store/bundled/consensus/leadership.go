@@ -262,6 +262,7 @@ func (r *replica) tickLeader() {
 		r.leaderVersion++
 	}
 	r.advanceVoters()
+	r.findLaggingFollowers()
 	// If the other disks are no better, a new leader would not help.
 	hasFaultyDisk := r.isDiskFull || r.getWriteTicks() >= leaderStallTicks
 	if hasFaultyDisk && r.now-r.transferTick >= transferRetryTicks && hasQuorum(membership, r.canSucceed) {

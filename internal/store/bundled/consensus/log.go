@@ -164,16 +164,6 @@ func (l *Log) propose(
 	return appended.index, appended.term, err
 }
 
-// RequestReadIndex calls done once, with an index at or above every entry that any replica had
-// applied before the call, or with txn.ErrUnavailable after 3 s without a leader. The caller then
-// waits until it has applied that index. Concurrent calls share rounds. done must not block. It
-// may run on any goroutine that is inside a method of Log, including this call.
-func (l *Log) RequestReadIndex(done func(index uint64, err error)) {
-	if !l.update(func(r *replica) { r.requestRead(reader{done: done}) }) {
-		done(0, l.newStoppedError(context.Cause(l.ctx)))
-	}
-}
-
 // ReadEntries returns the committed entries with indexes. It returns txn.ErrTruncated if one is not above the
 // snapshot index.
 func (l *Log) ReadEntries(indexes []uint64) ([]Entry, error) {

@@ -1,7 +1,11 @@
 package consensus
 
 import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
 )
@@ -11,8 +15,7 @@ import (
 // its own sync. An entry of the leader's term that both have synced is committed by Raft's rule,
 // whether or not the follower's acknowledgement ever arrives. See journal/commit-path.md.
 //
-// A follower's commit index can then be ahead of the leader's, so a read index no longer covers what
-// every replica has applied. Only a group that needs no such reads sets Config.HasPairCommit.
+// A follower's commit index can then be ahead of the leader's. readvote.go has the rules by which a read covers it.
 
 // pairCommit is the part of a replica that commits by the syncs of the leader and one follower.
 type pairCommit struct {
@@ -20,6 +23,41 @@ type pairCommit struct {
 	// leaderSynced is the last position that a leader has announced, which may be this replica.
 	// acknowledged is the last index that this replica has acknowledged, with the leader's term.
 	leaderSynced, acknowledged position
+	// promisedIndex is the highest index that this process has acknowledged in any term, and recoveredIndex the highest
+	// that an earlier one can have acknowledged.
+	promisedIndex, recoveredIndex uint64
+
+	// announcements are those of this replica as the leader of leaderSynced.term, also to former members.
+	announcements []announcement
+	// laggingIDs are the followers that lacked, at the last tick, what was committed at the tick before. tickCommit is the
+	// commit index at the last tick.
+	laggingIDs []uint64
+	tickCommit uint64
+}
+
+// announcement is the last index that a leader has announced to one follower.
+type announcement struct {
+	id, index uint64
+	name      string
+}
+
+func (r *replica) getAnnouncements() []announcement {
+	if r.leaderSynced.term != r.term {
+		return nil
+	}
+	return r.announcements
+}
+
+// findLaggingFollowers runs on each tick of a leader. A read waits for a follower that gets announcements, or else for
+// the commit of what was announced. So a slow follower gets none.
+func (r *replica) findLaggingFollowers() {
+	r.laggingIDs = r.laggingIDs[:0]
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progress.Match < r.tickCommit {
+			r.laggingIDs = append(r.laggingIDs, id)
+		}
+	})
+	r.tickCommit = r.commit
 }
 
 // isPairedWith reports whether this replica and the member with id are a quorum of the voters in force.
@@ -35,19 +73,30 @@ func (r *replica) observeAcknowledgement(message *raftpb.Message) {
 	}
 	synced := position{term: r.term, index: message.GetIndex()}
 	if message.GetTo() != r.id {
-		r.acknowledged = synced
+		r.acknowledged, r.promisedIndex = synced, max(r.promisedIndex, synced.index)
 		return
 	}
 	if !r.isPairCommitEnabled || !r.isLeader() || synced.index <= r.commit || !r.log.hasEntry(synced) {
 		return
 	}
-	r.leaderSynced = synced
+	r.announcements, r.leaderSynced = r.getAnnouncements(), synced
 	for _, member := range r.getMembership().Members {
-		if member.Id != r.id && r.isPairedWith(member.Id) {
-			r.send(member.Address,
-				&logpb.Message{Kind: logpb.Kind_KIND_SYNCED, To: member.Id, Term: r.term, Index: synced.index})
+		if member.Id != r.id && r.isPairedWith(member.Id) && !slices.Contains(r.laggingIDs, member.Id) &&
+			r.getHealth(member)&(healthRecovering|healthCatchingUp) == 0 {
+			r.announceSync(member, synced.index)
 		}
 	}
+}
+
+func (r *replica) announceSync(member *logpb.Member, index uint64) {
+	r.announcements = slices.DeleteFunc(r.announcements, func(earlier announcement) bool {
+		if earlier.id == member.Id {
+			index = max(index, earlier.index)
+		}
+		return earlier.id == member.Id || earlier.index <= r.commit
+	})
+	r.announcements = append(r.announcements, announcement{id: member.Id, index: index, name: member.Name})
+	r.send(member.Address, &logpb.Message{Kind: logpb.Kind_KIND_SYNCED, To: member.Id, Term: r.term, Index: index})
 }
 
 // isLeaderProcessCurrent reports whether no probe has followed the leader's last vote request or heartbeat of
@@ -60,7 +109,9 @@ func (r *replica) isLeaderProcessCurrent() bool {
 
 // isCommitAnnounced reports whether the follower with id can derive commit without another message.
 func (r *replica) isCommitAnnounced(id, commit uint64) bool {
-	return r.leaderSynced.term == r.term && r.leaderSynced.index >= commit && r.isPairedWith(id)
+	return r.isPairedWith(id) && slices.ContainsFunc(r.getAnnouncements(), func(announced announcement) bool {
+		return announced.id == id && announced.index >= commit
+	})
 }
 
 // advancePairCommit commits what this follower and the leader of its term have both synced.

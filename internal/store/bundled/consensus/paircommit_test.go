@@ -14,7 +14,7 @@ import (
 )
 
 func TestSimulationWithPairCommit(t *testing.T) {
-	var pairCommitCount atomic.Int64
+	var pairCommitCount, followerReadCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
@@ -22,11 +22,13 @@ func TestSimulationWithPairCommit(t *testing.T) {
 			s, err := runScenario(seed, "", true)
 			assert.NoError(t, err, "replay with -simulation.seed=%d -simulation.count=1", seed)
 			pairCommitCount.Add(int64(s.pairCommitCount))
+			followerReadCount.Add(int64(s.followerReadCount))
 			return nil
 		})
 	}
 	require.NoError(t, group.Wait())
 	require.Positive(t, pairCommitCount.Load())
+	require.Positive(t, followerReadCount.Load())
 }
 
 // This seed once lost an applied entry, by the fault of TestRestartedLeaderWithdrawsItsAnnouncement.

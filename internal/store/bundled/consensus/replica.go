@@ -121,7 +121,7 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 // for itself, which it never uses.
 func (r *replica) startRaft(id uint64) {
 	r.id, r.vote, r.recovery, r.isIncomplete, r.isCopy, r.hasLoss = id, id, nil, false, false, false
-	r.leaderSynced, r.acknowledged = position{}, position{}
+	r.pairCommit = pairCommit{isPairCommitEnabled: r.isPairCommitEnabled, recoveredIndex: r.log.getLastIndex()}
 	r.raft, r.err = raft.NewRawNode(&raft.Config{
 		ID: id, Storage: raftStorage{r.log, r.hardState}, Applied: r.commit, Logger: raftLogger{r.logger},
 		// RawNode.Tick is never called, because its timeouts are not seeded. See leadership.go.

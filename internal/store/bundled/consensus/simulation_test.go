@@ -34,7 +34,7 @@ func runRandomScenario(seed uint64, bug plantedBug) (*simulator, error) {
 	return runScenario(seed, bug, false)
 }
 
-// runScenario requests no read index with hasPairCommit, which gives up its guarantee.
+// runScenario collects votes with hasPairCommit, and otherwise requests read indexes.
 func runScenario(seed uint64, bug plantedBug, hasPairCommit bool) (*simulator, error) {
 	return runConfiguredScenario(seed, bug, func(s *randomScenario) { s.hasPairCommit = hasPairCommit })
 }

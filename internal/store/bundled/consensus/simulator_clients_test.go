@@ -25,6 +25,9 @@ func (s *simulator) applyEntries(node *simulatedNode) {
 		applied := historyEntry{term: entry.Term, checksum: node.checksum}
 		if entry.Index == uint64(len(s.history)) {
 			s.history = append(s.history, applied)
+			if s.hasPairCommit && entry.Index == node.commit {
+				s.collectVotes()
+			}
 		} else if s.history[entry.Index] != applied {
 			s.failf("node %d applied %+v at index %d, but %+v was committed", node.number, applied, entry.Index,
 				s.history[entry.Index])
@@ -53,6 +56,9 @@ func (s *simulator) isCommitted(proposed position) bool {
 
 // startRead checks that the read index covers everything that was applied when the read began.
 func (s *simulator) startRead(node *simulatedNode) {
+	if s.hasPairCommit {
+		s.collectVotes()
+	}
 	if !s.isRunning(node) || s.hasPairCommit {
 		return
 	}
@@ -106,6 +112,9 @@ func (s *simulator) requireProgress(what string, isDone func() bool) {
 
 // bootstrapGroup creates a group of the first voterCount nodes.
 func (s *simulator) bootstrapGroup(voterCount int) {
+	for _, node := range s.nodes[:voterCount] {
+		s.firstVoters = append(s.firstVoters, node.config.Name)
+	}
 	requester := s.nodes[s.random.IntN(voterCount)]
 	requester.requestBootstrap(requester.seeds[:voterCount], make([]byte, 4))
 	s.processOutput(requester)

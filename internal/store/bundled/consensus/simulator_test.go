@@ -101,8 +101,14 @@ type simulator struct {
 	// pairCommitCount counts the announced syncs that raised a follower's commit index.
 	hasPairCommit   bool
 	pairCommitCount int
-	now             time.Duration
-	events          eventQueue
+	// voteRandom keeps the reads of collectVotes from changing the rest of a seed. followerReadCount counts those that a
+	// follower has answered.
+	voteRandom        *rand.Rand
+	followerReadCount int
+	// firstVoters are the names of the members at the bootstrap.
+	firstVoters []string
+	now         time.Duration
+	events      eventQueue
 	// eventCount orders simultaneous events.
 	eventCount int
 	nodes      []*simulatedNode
@@ -137,7 +143,7 @@ type historyEntry struct {
 func newSimulator(seed uint64, nodeCount int, bug plantedBug) *simulator {
 	s := &simulator{
 		random: rand.New(rand.NewPCG(seed, 0)), bug: bug, maxLatency: time.Millisecond, maxSyncTime: time.Millisecond,
-		history: make([]historyEntry, BootstrapIndex+1), leaders: map[uint64]int{},
+		history: make([]historyEntry, BootstrapIndex+1), leaders: map[uint64]int{}, voteRandom: rand.New(rand.NewPCG(seed, 1)),
 	}
 	var addresses []string
 	for number := range nodeCount {
@@ -402,6 +408,8 @@ func (s *simulator) sendMessage(from *simulatedNode, outgoing outgoingMessage) {
 			message.MembershipEntry = nil
 		case s.bug == bugReadTermIgnored && message.Kind == logpb.Kind_KIND_READ:
 			message.Term = to.term
+		case s.bug == bugAnnouncedTermIgnored && to.leaderSynced.term != 0 && to.raft != nil:
+			to.leaderSynced.term = to.term
 		case s.bug == bugUnsyncedAnnounced && message.Kind == logpb.Kind_KIND_SYNCED:
 			message.Index = math.MaxUint64
 		}

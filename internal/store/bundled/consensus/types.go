@@ -48,9 +48,8 @@ type Config struct {
 	StateMachine StateMachine
 	// CacheBytes limits the applied entries that are kept in memory. Zero means 64 MiB.
 	CacheBytes int
-	// HasPairCommit lets a follower commit one hop earlier, and possibly before the leader does.
-	// RequestReadIndex then covers only what the leader has applied.
-	HasPairCommit bool
+	// HasPairCommit reports whether a follower may commit before the leader does. It must not block and may be nil.
+	HasPairCommit func() bool
 	// RefusesLoss makes Log.ForceRecovery return ErrLossRefused instead of continuing without committed entries.
 	RefusesLoss bool
 	// IsCopy says that the files in Dir are copies, so that a forced recovery must not take them for complete.

@@ -39,7 +39,7 @@ func (r *Router) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.Rea
 	if !isLocal && table.Topology != nil {
 		early = r.planEarlyReads(table, requests, results, known, needsBarrier)
 	}
-	snapshot, barrierErr := r.askLogAndCopies(ctx, table, &early, slices.ContainsFunc(requests, needsBarrier))
+	snapshot, barrierErr := r.askLogAndCopies(ctx, table, &early, known, slices.ContainsFunc(requests, needsBarrier))
 	if barrierErr != nil || (snapshot.Sequence <= known.Sequence && !snapshot.Excludes(known.Sequence, known.Version)) {
 		snapshot = known
 	}
@@ -76,13 +76,15 @@ func (r *Router) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.Rea
 
 // askLogAndCopies reads the parts of early, and sets early.log. With isFresh it returns a fresh head or an error.
 func (r *Router) askLogAndCopies(
-	ctx context.Context, table *routingTable, early *earlyReads, isFresh bool,
+	ctx context.Context, table *routingTable, early *earlyReads, known partition.Head, isFresh bool,
 ) (partition.Head, error) {
 	if !isFresh && len(early.queries) == 0 {
 		r.executeParts(ctx, table, early.parts)
 		return partition.Head{}, nil
 	}
-	round, answerIndex, err := r.config.Barrier.Start(barrier.Request{IsFresh: isFresh, Queries: early.queries})
+	round, answerIndex, err := r.config.Barrier.Start(barrier.Request{
+		IsFresh: isFresh, MinSequence: known.Sequence, Queries: early.queries,
+	})
 	// Even without a quorum, a copy can answer for a snapshot that it has applied.
 	r.executeParts(ctx, table, early.parts)
 	if err != nil || (!isFresh && !slices.ContainsFunc(early.parts, (*readPart).isBehind)) {
