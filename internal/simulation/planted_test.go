@@ -68,15 +68,20 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "barrier-without-quorum", directory: "internal/store",
-		original: "return count > len(p.leader.Voters)/2", replacement: "return true",
+		original: "return 2*count > len(voters)", replacement: "return true",
 		layout: "three", faults: "partition-from-stores", expected: staleRead,
 	},
 	{
-		name: "barrier-without-leader", directory: "internal/store",
-		original: "\tfollowers := make([]string, 0, 4)",
-		replacement: "if local := b.replicas.GetReplica(0); local != nil && !leader.IsLocal {\n" +
-			"round.finish(Result{Head: local.GetHead(1 << 63)}, nil)\nreturn\n}\nfollowers := make([]string, 0, 4)",
+		name: "barrier-of-local-replica", directory: "internal/store",
+		original: "\tif p.leaderName == \"\" {",
+		replacement: "if local := b.replicas.GetReplica(0); local != nil && p.leaderName != view.Local.Name {\n" +
+			"p.round.finish(Result{Head: local.GetHead(1 << 63)}, nil)\nreturn\n}\nif p.leaderName == \"\" {",
 		layout: "three", expected: staleRead,
+	},
+	{
+		name: "barrier-without-announcements", directory: "internal/store",
+		original: "\tif mode == ReadUnconfirmed {", replacement: "if true {",
+		layout: "three", faults: "delay", expected: staleRead,
 	},
 	{
 		name: "recent-write-missed", directory: recentDirectory,
@@ -110,9 +115,10 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "recent-read-at-uncommitted-version", directory: "internal/store/bundled/barrier",
-		original: "vote.Writes = writes\n",
-		replacement: "if vote.Writes = writes; status.LastIndex > status.CommitIndex && committed.Sequence%16 == 0 {\n" +
-			"vote.Head.Version++\n}\n",
+		original: "reply.Writes = writes\n",
+		replacement: "reply.Writes = writes\n" +
+			"if status := local.Log.GetStatus(); status.LastIndex > status.CommitIndex && committed.Sequence%16 == 0 {\n" +
+			"reply.Head.Version++\n}\n",
 		layout: "sharded", faults: "delay", expected: wrongRow,
 	},
 	{

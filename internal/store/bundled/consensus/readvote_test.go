@@ -81,7 +81,7 @@ func (s *simulator) castVote(node *simulatedNode, mode ReadMode) (ReadVote, bool
 
 func TestSimulationDetectsPlantedBugsInVotes(t *testing.T) {
 	requireDetection(t, true, bugAnnouncementsIgnored, bugPairedFollowerIgnored, bugAcknowledgementsIgnored,
-		bugVoteTermIgnored, bugVoteMembershipIgnored, bugAnnouncedTermIgnored)
+		bugVoteTermIgnored, bugAnnouncedTermIgnored)
 }
 
 // startPairedGroup returns a group of three in which pair commit works.
@@ -157,4 +157,16 @@ func TestVoteCoversTheCommitsOfAnEarlierProcess(t *testing.T) {
 	require.Zero(t, actual)
 	actual, expected := selectIndex(bugRecoveredLogIgnored)
 	require.Equal(t, expected-1, actual)
+}
+
+func TestSimulationDetectsVotesAmongFormerMembers(t *testing.T) {
+	t.Parallel()
+	// These seeds have three voters at the start, and changes of members.
+	for seed := uint64(0); seed < 6000; seed += 6 {
+		if _, err := runScenario(seed, bugVoteMembershipIgnored, true); err != nil {
+			require.ErrorContains(t, err, "was applied before the read", "seed %d", seed)
+			return
+		}
+	}
+	t.Fatal("no violation")
 }

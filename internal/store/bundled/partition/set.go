@@ -183,7 +183,7 @@ func (s *Set) openReplica(ctx context.Context, partition uint32, layout *cluster
 		HasPairCommit: func() bool {
 			return partition != 0 || (store.HasMajorityReads && s.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion6)
 		},
-		RefusesLoss:   partition != 0,
+		RefusesLoss: partition != 0,
 		// The commit log reveals what any other partition lacks.
 		IsCopy:        partition == 0 && s.config.Directory.IsCopy(),
 		IsSpaceNeeded: s.config.Directory.IsFull,
