@@ -19,6 +19,7 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 	config := bundled.Config{
 		LogRetentionBytes: bundled.DefaultLogRetentionBytes, CopyRate: bundled.DefaultCopyRate,
 		MinShardBytes: bundled.DefaultMinShardBytes, PartitionRate: bundled.DefaultPartitionRate,
+		ForwardRate: bundled.DefaultForwardRate,
 	}
 	flags.StringVar(&config.Dir, "data-dir", "", "directory of the log and the data (required for the bundled backend)")
 	flags.StringSliceVar(&config.Peers, "peers", nil,
@@ -39,6 +40,8 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 		"size below which a shard is not split, unless it serves one key per second for each 16 KiB of it")
 	flags.Var((*byteSize)(&config.PartitionRate), "partition-rate",
 		"bytes of transactions per second for which the cluster keeps one queue partition open")
+	flags.Var((*byteSize)(&config.ForwardRate), "forward-rate",
+		"bytes of writes per second from which the log sends them to one copy of each shard, which passes them on")
 	flags.IntVar(&config.RelayCount, "relay-stores", bundled.DefaultRelayCount,
 		"number of stores that take nodes; the others only store shards")
 	return func(_ context.Context, settings storeSettings) (store.Backend, error) {

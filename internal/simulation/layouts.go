@@ -47,6 +47,9 @@ var shortLogFlags = []string{"--log-retention", "64KiB", "--copy-rate", "256KiB"
 // longFeedFlags let an archiver resume after any fault. Without them its log can have gaps.
 var longFeedFlags = []string{"--feed-retention", maxRunDuration.String()}
 
+// forwardingFlags make the copies of a shard forward its changes during most of the workload.
+var forwardingFlags = []string{"--forward-rate", "1KiB"}
+
 // nodeSequencerFlags leave the lease to the nodes. In any layout, a node with priority 2 also takes it.
 var nodeSequencerFlags = []string{"--sequencer-priority", "0"}
 
@@ -66,7 +69,7 @@ var layouts = map[string]layout{
 	"relays": {storeCount: 3, replicaCount: 3, partitionCount: 1, hasRelays: true, mayPreferNode: true, hasDeadlines: true},
 	"relays-sharded": {
 		storeCount: 7, replicaCount: 3, partitionCount: 1, hasRelays: true, hasArchive: true,
-		storeFlags:  []string{"--relay-stores", "3"},
+		storeFlags:  slices.Concat(forwardingFlags, []string{"--relay-stores", "3"}),
 		initFlags:   []string{"--dedicated-log", "--split-keys", splitKeys},
 		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition},
 	},
@@ -94,7 +97,7 @@ var layouts = map[string]layout{
 		extraFaults: []Fault{crashLoader, crashLoader, crashLoader, loseStorage},
 	},
 	"bulk-sharded": {
-		storeCount: 6, replicaCount: 3, partitionCount: 1, hasBulkLoads: true,
+		storeCount: 6, replicaCount: 3, partitionCount: 1, storeFlags: forwardingFlags, hasBulkLoads: true,
 		extraFaults: []Fault{crashLoader, crashLoader, loseStorage, splitLoadedRange, splitLoadedRange, setReplicas},
 	},
 	"archive": {
@@ -151,6 +154,12 @@ var digestLayouts = map[string]layout{
 		storeCount: 7, replicaCount: 3, partitionCount: 1, initFlags: []string{"--split-keys", splitKeys},
 		storeFlags:  slices.Concat(shortLogFlags, []string{"--relay-stores", "4"}),
 		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition, setReplicas},
+	},
+	"forwarding": {
+		storeCount: 8, replicaCount: 3, partitionCount: 1, hasRelays: true, hasDeadlines: true,
+		storeFlags:  forwardingFlags,
+		initFlags:   []string{"--dedicated-log", "--split-keys", splitKeys},
+		extraFaults: []Fault{splitAndMove, splitAndMove, setReplicas, loseStorage},
 	},
 	"digests-dedicated-log": {
 		storeCount: 8, replicaCount: 3, partitionCount: 1, initFlags: []string{"--dedicated-log", "--split-keys", splitKeys},

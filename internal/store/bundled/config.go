@@ -22,6 +22,9 @@ const (
 	DefaultMinShardBytes     = 32 << 20
 	DefaultPartitionRate     = 80 << 20
 	DefaultRelayCount        = 24
+	// DefaultForwardRate is the changes of about 20,000 trades per second. Below it, the packets between the copies cost
+	// more than the log saves. See journal/streams-by-shard.md.
+	DefaultForwardRate = 16 << 20
 
 	defaultMemoryBytes = 1 << 30
 	// defaultMinLogAge covers the conflict window, which a new sequencer reads from the log.
@@ -70,6 +73,8 @@ type Config struct {
 	MinShardBytes int64
 	// PartitionRate is the enqueued bytes per second for which the cluster keeps one queue partition open.
 	PartitionRate int64
+	// ForwardRate is the bytes of changes per second from which the log sends a shard's to only one of its copies.
+	ForwardRate int64
 	// RelayCount is the number of stores that take nodes. The others are storage only.
 	RelayCount int
 
@@ -97,6 +102,7 @@ func (c *Config) applyDefaults() {
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
 	c.BalanceInterval = cmp.Or(c.BalanceInterval, DefaultBalanceInterval)
 	c.PartitionRate = cmp.Or(c.PartitionRate, DefaultPartitionRate)
+	c.ForwardRate = cmp.Or(c.ForwardRate, DefaultForwardRate)
 	c.RelayCount = cmp.Or(c.RelayCount, DefaultRelayCount)
 	c.MinShardBytes = cmp.Or(c.MinShardBytes, DefaultMinShardBytes)
 	c.logIndexBytes = cmp.Or(c.logIndexBytes, c.MemoryBytes/8)

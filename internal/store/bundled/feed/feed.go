@@ -26,19 +26,27 @@ type Feed struct {
 	cluster  Cluster
 	replicas partition.Source
 
-	startTime     time.Time
+	startTime time.Time
+	splitter  *splitter
+	forwarder forwarder
+	// forwardRate is the bytes of changes per second from which the copies of a shard forward them.
+	forwardRate   int64
 	getSplitCache func() *splitCache
 	// historyReadSlots has an element for each read that counts toward maxHistoryReads.
 	historyReadSlots chan struct{}
 }
 
 // New returns a Feed whose readers and streams fail once ctx ends.
-func New(ctx context.Context, endpoint *wire.Endpoint, cluster Cluster, replicas partition.Source) *Feed {
-	return &Feed{
+func New(
+	ctx context.Context, endpoint *wire.Endpoint, cluster Cluster, replicas partition.Source, forwardRate int64,
+) *Feed {
+	f := &Feed{
 		ctx: ctx, endpoint: endpoint, cluster: cluster, replicas: replicas, startTime: time.Now(),
 		getSplitCache:    sync.OnceValue(func() *splitCache { return new(splitCache) }),
-		historyReadSlots: make(chan struct{}, maxHistoryReads),
+		historyReadSlots: make(chan struct{}, maxHistoryReads), forwardRate: forwardRate,
 	}
+	f.splitter = &splitter{feed: f, pacer: f.newPacer()}
+	return f
 }
 
 // NewBatchReader returns a reader of the committed batches after afterSequence. The caller closes it.

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -26,6 +27,9 @@ const (
 	minEntriesPerExpander = 256
 	maxExpanders          = 4
 )
+
+// ErrExtentsChanged means that a delivery was read for other extents than those of its batches' application.
+var ErrExtentsChanged = errors.New("the extents of storage have changed since the delivery")
 
 // joinedBatch is the reusable memory of one batch of a group.
 type joinedBatch struct {
@@ -68,13 +72,16 @@ func (j *Joiner) AddDelivery(delivery Delivery) { j.delivery = delivery }
 
 // JoinBatches returns the changes within extents of a group of one or more leading elements of batches. They are
 // valid until the next call, whose first batch must follow them and whose ctx must be the same. It returns
-// txn.ErrTruncated if the entries are gone.
+// txn.ErrTruncated if the entries are gone, and ErrExtentsChanged if the delivery of the first batch is useless.
 func (j *Joiner) JoinBatches(
 	ctx context.Context, batches []pb.Batch, extents topology.ExtentSet,
 ) ([]*store.Changes, error) {
 	if !slices.Equal(extents, j.extents) {
 		j.Close()
 		j.extents, j.hasAllExtents = extents, extents.IsEverything()
+	}
+	if isSplit(&batches[0]) {
+		return j.takeDeliveredChanges(batches)
 	}
 	for _, joined := range j.group[1:] {
 		spareBatches.Put(joined)
@@ -84,7 +91,7 @@ func (j *Joiner) JoinBatches(
 	j.group, j.changes = j.group[:1], j.changes[:0]
 	entryCount, byteCount := 0, 0
 	for index := range batches[:min(len(batches), maxGroupBatches)] {
-		if entryCount >= maxGroupEntries || byteCount >= maxGroupBytes {
+		if entryCount >= maxGroupEntries || byteCount >= maxGroupBytes || isSplit(&batches[index]) {
 			break
 		}
 		if index > 0 {
@@ -101,6 +108,22 @@ func (j *Joiner) JoinBatches(
 	}
 	err := j.expandGroup(batches, entryCount)
 	return j.changes, err
+}
+
+// takeDeliveredChanges is JoinBatches for the rest of j.delivery, which starts with a split batch.
+func (j *Joiner) takeDeliveredChanges(batches []pb.Batch) ([]*store.Changes, error) {
+	if !slices.Equal(j.delivery.extents, j.extents) {
+		return nil, ErrExtentsChanged
+	}
+	j.Close()
+	clear(j.changes)
+	j.changes = j.changes[:0]
+	delivered, byteCount := j.delivery.changes[len(j.delivery.changes)-len(batches):], 0
+	for index := 0; index < min(len(batches), maxGroupBatches) && isSplit(&batches[index]) &&
+		byteCount < maxGroupBytes; index++ {
+		j.changes, byteCount = append(j.changes, &delivered[index]), byteCount+delivered[index].GetMemoryBytes()
+	}
+	return j.changes, nil
 }
 
 // Close ends the streams from peers.

@@ -7,4 +7,12 @@ import (
 var (
 	entryWaitDuration = metrics.NewDurationHistogram("seqkv_store_entry_wait_duration_seconds",
 		"Time for which storage had a batch and collected its queue entries.")
+	splitBytes = metrics.NewCounter("seqkv_store_stream_bytes_total",
+		"Bytes of the shared rounds of changes that this replica of the commit log has sent to storage.")
+	backlogRounds = metrics.NewCounter("seqkv_store_backlog_rounds_total",
+		"Rounds of changes that this replica of the commit log has made for one store that was behind.")
+	forwardedBytes = metrics.NewCounter("seqkv_store_forwarded_bytes_total",
+		"Bytes of changes that this store has passed on to the other copies of its shards.")
+	forwardFailures = metrics.NewCounter("seqkv_store_forward_failures_total",
+		"Times that this store has turned to the log because forwarded changes were late or missing.")
 )

@@ -10,20 +10,32 @@ import (
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-// deliveryInterval separates the chunks of batches for paced storage. Most reads get the writes in
-// between from the log, and the others wait for up to one interval. See journal/recent-writes.md.
-const deliveryInterval = timing.TickInterval
+const (
+	// deliveryInterval separates the chunks of batches for paced storage. Most reads get the writes in
+	// between from the log, and the others wait for up to one interval. See journal/recent-writes.md.
+	deliveryInterval = timing.TickInterval
+	// In a large cluster the interval is intervalPerStore for each store, up to maxRoundInterval, so the log's packets
+	// do not grow with their number.
+	intervalPerStore = time.Millisecond
+	maxRoundInterval = 50 * time.Millisecond
+)
+
+// getRoundInterval returns the time between two rounds of a splitter.
+func getRoundInterval(layout *clusterpb.Topology) time.Duration {
+	return min(max(time.Duration(len(layout.GetProcesses()))*intervalPerStore, deliveryInterval), maxRoundInterval)
+}
 
 // pacer delivers the batches of a local replica to one consumer.
 type pacer struct {
 	// origin aligns the intervals of all pacers of a process, so that they share a timer's wake-up.
-	origin time.Time
+	origin   time.Time
+	interval time.Duration
 	// nextTime is the end of the interval of the last chunk, and backlogEnd the end of the batches at that chunk.
 	nextTime   time.Time
 	backlogEnd uint64
 }
 
-func (f *Feed) newPacer() *pacer { return &pacer{origin: f.startTime} }
+func (f *Feed) newPacer() *pacer { return &pacer{origin: f.startTime, interval: deliveryInterval} }
 
 // batchLog is the part of a partition.Replica that a pacer reads.
 type batchLog interface {
@@ -38,7 +50,7 @@ func (p *pacer) awaitChunk(ctx context.Context, local batchLog, position uint64)
 	}
 	chunk, err := local.AwaitChunk(ctx, clusterpb.StreamRequest_KIND_BATCHES, position)
 	if chunk != nil {
-		p.nextTime = p.origin.Add(time.Since(p.origin).Truncate(deliveryInterval) + deliveryInterval)
+		p.nextTime = p.origin.Add(time.Since(p.origin).Truncate(p.interval) + p.interval)
 		p.backlogEnd = local.GetEnd(clusterpb.StreamRequest_KIND_BATCHES)
 	}
 	return chunk, err

@@ -232,7 +232,7 @@ func (r *Reader) selectSource() *partition.Replica {
 }
 
 // listCandidates returns the peers that may have the next element, starting with the one that should
-// deliver it first. It omits suspects, and then lagging replicas, while there are others.
+// deliver it first. It omits suspects, then lagging replicas and then stopping stores, while there are others.
 func (r *Reader) listCandidates() []*membership.Peer {
 	view, now := r.feed.cluster.GetView(), time.Now()
 	candidates := view.FindSources(r.request.Partition, r.missingAt...)
@@ -240,6 +240,10 @@ func (r *Reader) listCandidates() []*membership.Peer {
 	candidates = omitUnlessAll(candidates, func(p *membership.Peer) bool {
 		return view.IsLagging(r.request.Partition, p.GetName())
 	})
+	candidates = omitUnlessAll(candidates, func(p *membership.Peer) bool { return isLeaving(view.Reports[p.GetName()]) })
+	if r.request.IsJoined {
+		return moveLeaderToEnd(view, candidates)
+	}
 	if r.request.Kind != clusterpb.StreamRequest_KIND_SUMMARIES {
 		return candidates
 	}
@@ -250,6 +254,19 @@ func (r *Reader) listCandidates() []*membership.Peer {
 	membership.MoveToEnd(candidates, func(candidate *membership.Peer) bool {
 		return (candidate == leader) == hasPairCommit || membership.IsSlow(view.Reports[candidate.GetName()])
 	})
+	return candidates
+}
+
+// moveLeaderToEnd keeps the streams to storage off the leader of the commit log, for which every commit waits. The stores
+// that would start with it are spread over the followers.
+func moveLeaderToEnd(view *membership.View, candidates []*membership.Peer) []*membership.Peer {
+	leader := view.GetLeader(0).Peer
+	if len(candidates) > 2 && candidates[0] == leader {
+		first := 1 + view.Rank/int(view.Topology.ReplicaCount)%(len(candidates)-1)
+		candidates = slices.Concat(candidates[first:], candidates[:first])
+		membership.MoveToEnd(candidates, func(p *membership.Peer) bool { return membership.IsSlow(view.Reports[p.GetName()]) })
+	}
+	membership.MoveToEnd(candidates, func(p *membership.Peer) bool { return p == leader })
 	return candidates
 }
 

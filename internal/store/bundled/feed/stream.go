@@ -65,12 +65,16 @@ func (f *Feed) ServeStream(conn *wire.Conn, frame wire.Frame) error {
 	if err := conn.Parse(frame, &request); err != nil {
 		return err
 	}
+	if request.Kind == clusterpb.StreamRequest_KIND_FORWARDED {
+		serveUntilClosed(conn, frame, func() error { return f.forwarder.sendChunks(conn, &request) })
+		return nil
+	}
 	local, err := f.replicas.RequireReplica(request.Partition)
 	if err != nil {
 		return err
 	}
 	if request.IsJoined {
-		f.serveJoinedStream(conn, frame, &request, local)
+		serveUntilClosed(conn, frame, func() error { return f.sendStorageChunks(conn, &request, local) })
 		return nil
 	}
 	transform, router := newTransform(&request), entryRouter{feed: f, extents: request.Extents}
@@ -85,6 +89,20 @@ func (f *Feed) ServeStream(conn *wire.Conn, frame wire.Frame) error {
 			return chunk, transformChunk(chunk, transform)
 		}
 	})
+}
+
+// serveUntilClosed answers frame with the result of send, and returns once conn has closed.
+func serveUntilClosed(conn *wire.Conn, frame wire.Frame, send func() error) {
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	defer conn.Close()
+	sender.Go(func() { conn.Reply(frame, nil, send()) })
+	// A store of protocol version 5 sends demands for batches, which are ignored.
+	for {
+		if _, err := conn.Receive(); err != nil {
+			return
+		}
+	}
 }
 
 // sendChunks sends the results of awaitChunk, or a heartbeat for nil, and returns the error that ends the stream.

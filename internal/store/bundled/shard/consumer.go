@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 
@@ -50,7 +51,7 @@ func (d *Store) consumeUnpacedBatches() error {
 }
 
 // consumeDeliveries receives and decompresses the chunks on a second goroutine. It returns nil once storage is no longer
-// paced.
+// paced, or the chunks that it has read ahead lack an extent.
 func (d *Store) consumeDeliveries() error {
 	reader := d.config.Feed.NewStorageReader(d.applied.GetValue())
 	defer reader.Close()
@@ -76,7 +77,9 @@ func (d *Store) consumeDeliveries() error {
 		}
 	})
 	for delivery := range chunks {
-		if err := d.applyBatches(delivery, len(chunks) == 0); err != nil {
+		if err := d.applyBatches(delivery, len(chunks) == 0); errors.Is(err, feed.ErrExtentsChanged) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 	}
