@@ -138,6 +138,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 [docs/performance.md](../docs/performance.md).
 
 - [`cluster add` reported completion before any data had moved](bugs/cluster-add-returned-before-moves.md)
+- [Inputs that failed, modelled on reports about other stores](bugs/inputs-from-public-reports.md)
 - [An empty shell variable turned an option into a value](bugs/option-taken-for-value.md)
 - [An erasure failed on a conflict with its own abandoned write](bugs/bucket-conflict-was-permanent.md)
 - [Approved stops ended all commits (outage-9)](bugs/approved-stops-ended-commits.md)

@@ -43,12 +43,14 @@ type reloader[T any] struct {
 
 // reloadAttempt is one read of the files. done is closed once it has set the value.
 type reloadAttempt struct {
-	startTime, previousStartTime time.Time
+	startTime time.Time
+	// valueTime is startTime once the attempt has succeeded, and previousValueTime is that of the attempt before.
+	valueTime, previousValueTime time.Time
 	done                         chan struct{}
 }
 
-func newReloadAttempt(previousStartTime time.Time) *reloadAttempt {
-	return &reloadAttempt{startTime: time.Now(), previousStartTime: previousStartTime, done: make(chan struct{})}
+func newReloadAttempt(previousValueTime time.Time) *reloadAttempt {
+	return &reloadAttempt{startTime: time.Now(), previousValueTime: previousValueTime, done: make(chan struct{})}
 }
 
 func (a *reloadAttempt) isDone() bool {
@@ -62,8 +64,10 @@ func (a *reloadAttempt) isDone() bool {
 
 func newReloader[T any](parse func([][]byte) (*T, error), paths ...string) (*reloader[T], error) {
 	r := &reloader[T]{paths: paths, parse: parse}
-	r.lastAttempt.Store(newReloadAttempt(time.Time{}))
-	close(r.lastAttempt.Load().done)
+	first := newReloadAttempt(time.Time{})
+	first.valueTime = first.startTime
+	close(first.done)
+	r.lastAttempt.Store(first)
 	return r, r.readFiles()
 }
 
@@ -104,7 +108,7 @@ func (r *reloader[T]) readFiles() error {
 // has not been replaced yet, leave the previous value in effect unless r.restrict is set.
 // Callers wait for a reload only if the previous value is older than reloadInterval.
 func (r *reloader[T]) getValue() *T {
-	if attempt := r.reloadIfDue(); !attempt.isDone() && time.Since(attempt.previousStartTime) >= reloadInterval {
+	if attempt := r.reloadIfDue(); !attempt.isDone() && time.Since(attempt.previousValueTime) >= reloadInterval {
 		select {
 		case <-attempt.done:
 		case <-time.After(reloadTimeout - time.Since(attempt.startTime)):
@@ -119,7 +123,7 @@ func (r *reloader[T]) getValue() *T {
 // reloadIfDue returns the latest attempt, which it may have started.
 func (r *reloader[T]) reloadIfDue() *reloadAttempt {
 	if last := r.lastAttempt.Load(); time.Since(last.startTime) >= reloadInterval/2 && last.isDone() {
-		if next := newReloadAttempt(last.startTime); r.lastAttempt.CompareAndSwap(last, next) {
+		if next := newReloadAttempt(last.valueTime); r.lastAttempt.CompareAndSwap(last, next) {
 			go r.runAttempt(next)
 		}
 	}
@@ -132,6 +136,8 @@ func (r *reloader[T]) runAttempt(attempt *reloadAttempt) {
 		slog.Error("cannot reload credentials; only the unchanged ones stay valid", "paths", r.paths, "error", err)
 	} else if err != nil {
 		slog.Error("cannot reload credentials; keeping the previous ones", "paths", r.paths, "error", err)
+	} else {
+		attempt.valueTime = attempt.startTime
 	}
 }
 
