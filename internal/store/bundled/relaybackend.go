@@ -31,6 +31,7 @@ type RelayBackend struct {
 	clock    clustertime.Clock
 	cluster  *membership.Tracker
 	enqueuer *partition.Enqueuer
+	barrier  *barrier.Quorum
 	router   *router.Router
 	cpuMeter flow.CPUMeter
 	// hasUnreachableShard says that no store of some shard is live for this process.
@@ -60,9 +61,10 @@ func NewRelayBackend(
 		},
 	})
 	b.enqueuer = partition.NewEnqueuer(endpoint, b.cluster.GetView, noData{}, relayPendingBytes)
+	b.barrier = barrier.NewQuorum(ctx, b.cluster.GetView, noData{}, nil)
 	b.router = router.New(router.Config{
 		Cluster: b.cluster, Replicas: noData{}, Shards: noData{}, Exports: shard.NewExportClient(endpoint, DefaultCopyRate),
-		Barrier: barrier.NewQuorum(ctx, b.cluster.GetView, noData{}, nil),
+		Barrier: b.barrier,
 	})
 	return b
 }

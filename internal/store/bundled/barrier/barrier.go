@@ -61,6 +61,7 @@ type Result struct {
 	interval time.Duration
 	// isWithoutLeader says that followers alone have confirmed the result.
 	isWithoutLeader bool
+	roleGeneration  uint64
 }
 
 // Round is one exchange with the commit log, shared by the requests that arrived before it was sent.
@@ -75,6 +76,8 @@ type Round struct {
 
 	// isPaced is false for a round that sends no message.
 	isPaced bool
+	// roleGeneration, if set, is raised to that of the result before done is closed.
+	roleGeneration *atomic.Uint64
 	// onFinish runs after done is closed.
 	onFinish   func()
 	isFinished atomic.Bool
@@ -109,6 +112,9 @@ func (r *Round) finish(result Result, err error) {
 	}
 	if r.isFresh {
 		barrierDuration.Observe(time.Since(r.start).Seconds())
+	}
+	if r.roleGeneration != nil {
+		raiseGeneration(r.roleGeneration, result.roleGeneration)
 	}
 	r.result, r.err = result, err
 	close(r.done)

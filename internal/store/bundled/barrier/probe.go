@@ -115,6 +115,7 @@ func (p *probe) selectReply() int {
 func (p *probe) newResult(selected *clusterpb.ProbeReply) Result {
 	result := Result{
 		Head: partition.Head{Sequence: selected.Head.Sequence, Version: selected.Head.Version}, Writes: selected.Writes,
+		roleGeneration:  selected.Head.RoleGeneration,
 		isWithoutLeader: !slices.ContainsFunc(p.votes, func(vote consensus.ReadVote) bool { return vote.IsLeader }),
 	}
 	for _, reply := range p.replies {

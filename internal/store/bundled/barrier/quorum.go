@@ -35,7 +35,8 @@ type Quorum struct {
 
 	intervals intervalController
 	// namedInterval is the last interval that the replicas have named, in nanoseconds.
-	namedInterval atomic.Int64
+	namedInterval  atomic.Int64
+	roleGeneration atomic.Uint64
 
 	// mutex guards the pacing of the rounds.
 	mutex         sync.Mutex
@@ -62,7 +63,7 @@ func (b *Quorum) Start(request Request) (round *Round, answerIndex int, err erro
 		return nil, 0, ErrQuorumUnreachable
 	}
 	if !request.IsFresh && b.canAnswerLocally(request.MinSequence) {
-		round = newRound()
+		round = b.newRound()
 		answerIndex, round.onFinish = round.addRequest(request), func() {}
 		onFailure := func(err error) { round.finish(Result{}, err) }
 		b.startProbe(&probe{round: round, mode: consensus.ReadUnconfirmed, onFailure: onFailure}, view, []string{view.Local.Name})
@@ -70,7 +71,7 @@ func (b *Quorum) Start(request Request) (round *Round, answerIndex int, err erro
 	}
 	b.mutex.Lock()
 	if b.next == nil {
-		b.next = newRound()
+		b.next = b.newRound()
 		b.next.isPaced = true
 	}
 	round = b.next
@@ -205,7 +206,7 @@ func (b *Quorum) ServeBarrier(conn *wire.Conn, frame wire.Frame) error {
 	}
 	go func() {
 		result, err := round.Await(conn.Context())
-		conn.Reply(frame, &clusterpb.Head{Sequence: result.Sequence, Version: result.Version}, err)
+		conn.Reply(frame, &clusterpb.Head{Sequence: result.Sequence, Version: result.Version, RoleGeneration: result.roleGeneration}, err)
 	}()
 	return nil
 }

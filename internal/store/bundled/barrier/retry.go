@@ -73,8 +73,8 @@ func (b *Quorum) forwardRound(ctx context.Context, round *Round) {
 		leader := view.GetLeader(0)
 		followers := slices.DeleteFunc(view.FindSources(0), func(source *membership.Peer) bool { return source == leader.Peer })
 		if len(followers) > 0 && !leader.IsLocal {
-			if head, err := fetchForwardedHead(ctx, followers[attempt%len(followers)]); err == nil {
-				round.finish(Result{Head: head}, nil)
+			if result, err := fetchForwardedHead(ctx, followers[attempt%len(followers)]); err == nil {
+				round.finish(result, nil)
 				return
 			}
 		}
@@ -84,14 +84,14 @@ func (b *Quorum) forwardRound(ctx context.Context, round *Round) {
 	}
 }
 
-func fetchForwardedHead(ctx context.Context, follower *membership.Peer) (partition.Head, error) {
+func fetchForwardedHead(ctx context.Context, follower *membership.Peer) (Result, error) {
 	caller := follower.GetLink(membership.LinkControl)
 	if caller == nil {
-		return partition.Head{}, membership.ErrNoLeader
+		return Result{}, membership.ErrNoLeader
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.ResponseTimeout+2*follower.GetRoundTrip())
 	defer cancel()
 	var head clusterpb.Head
 	err := caller.Call(ctx, transport.TypeBarrier, nil, &head)
-	return partition.Head{Sequence: head.Sequence, Version: head.Version}, err
+	return Result{Head: partition.Head{Sequence: head.Sequence, Version: head.Version}, roleGeneration: head.RoleGeneration}, err
 }

@@ -53,7 +53,7 @@ func (b *Quorum) castVote(
 		return
 	}
 	local.NotifyHead(vote.Index, func(committed partition.Head, err error) {
-		reply.Head = &clusterpb.Head{Sequence: committed.Sequence, Version: committed.Version}
+		reply.Head = &clusterpb.Head{Sequence: committed.Sequence, Version: committed.Version, RoleGeneration: local.GetRoleGeneration()}
 		switch {
 		case err != nil:
 			done(nil, err)

@@ -2455,11 +2455,13 @@ func (x *ProposeResult) GetRedundantHolders() []string {
 
 // Head is the last batch of a snapshot.
 type Head struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Version  uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// store.GetRoleGeneration at the log index of the answer, or later.
+	RoleGeneration uint64 `protobuf:"varint,70,opt,name=role_generation,json=roleGeneration,proto3" json:"role_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -2502,6 +2504,13 @@ func (x *Head) GetSequence() uint64 {
 func (x *Head) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Head) GetRoleGeneration() uint64 {
+	if x != nil {
+		return x.RoleGeneration
 	}
 	return 0
 }
@@ -3584,10 +3593,11 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\rProposeResult\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.seqkv.wire.v1.ErrorR\x05error\x12*\n" +
 	"\x05state\x18\x02 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x12+\n" +
-	"\x11redundant_holders\x18\x03 \x03(\tR\x10redundantHolders\"<\n" +
+	"\x11redundant_holders\x18\x03 \x03(\tR\x10redundantHolders\"e\n" +
 	"\x04Head\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"h\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
+	"\x0frole_generation\x18F \x01(\x04R\x0eroleGeneration\"h\n" +
 	"\n" +
 	"ShardReads\x126\n" +
 	"\brequests\x18\x01 \x03(\v2\x1a.seqkv.wire.v1.ReadRequestR\brequests\x12\"\n" +

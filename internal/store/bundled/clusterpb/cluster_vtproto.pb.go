@@ -770,6 +770,7 @@ func (m *Head) CloneVT() *Head {
 	r := new(Head)
 	r.Sequence = m.Sequence
 	r.Version = m.Version
+	r.RoleGeneration = m.RoleGeneration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2292,6 +2293,9 @@ func (this *Head) EqualVT(that *Head) bool {
 		return false
 	}
 	if this.Version != that.Version {
+		return false
+	}
+	if this.RoleGeneration != that.RoleGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5052,6 +5056,13 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RoleGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoleGeneration))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -6780,6 +6791,9 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.RoleGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoleGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12495,6 +12509,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoleGeneration", wireType)
+			}
+			m.RoleGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoleGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19820,6 +19853,25 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoleGeneration", wireType)
+			}
+			m.RoleGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoleGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,10 @@
+package partition
+
+import "github.com/seqkv/seqkv/internal/store"
+
+// GetRoleGeneration returns the store.GetRoleGeneration of the last applied record.
+func (r *Replica) GetRoleGeneration() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return store.GetRoleGeneration(r.state)
+}

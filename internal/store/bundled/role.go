@@ -1,0 +1,7 @@
+package bundled
+
+// GetRoleGeneration returns the role of the cluster in its pair at the last freshness barrier.
+func (b *Backend) GetRoleGeneration() uint64 { return b.barrier.GetRoleGeneration() }
+
+// GetRoleGeneration is that of Backend.
+func (b *RelayBackend) GetRoleGeneration() uint64 { return b.barrier.GetRoleGeneration() }
