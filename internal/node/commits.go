@@ -190,7 +190,7 @@ func (n *Node) decideEntry(ctx context.Context, entry txn.Entry, submitted *subm
 // isRefusal reports whether err means that the request that it answers appended nothing.
 func isRefusal(err error) bool {
 	return errors.Is(err, txn.ErrOverloaded) || errors.Is(err, txn.ErrDiskFull) ||
-		errors.Is(err, txn.ErrInvalidArgument) || errors.Is(err, txn.ErrMalformed)
+		errors.Is(err, txn.ErrInvalidArgument) || errors.Is(err, txn.ErrMalformed) || errors.Is(err, txn.ErrStandby)
 }
 
 // submitEntry sends entry, again after each failure, until it has a result or time runs out. It fills in
