@@ -10,6 +10,10 @@ import (
 	"github.com/seqkv/seqkv/internal/timing"
 )
 
+// takeoverTimeout is how long the candidate of a new leader leaves the slot to a ready standby, which has the conflict
+// window that this candidate would have to rebuild.
+const takeoverTimeout = timing.HeartbeatInterval
+
 // Arbiter is the lease timer of one store process, as a deterministic state machine. All times
 // are readings of that process's monotonic clock.
 //
@@ -21,9 +25,11 @@ type Arbiter struct {
 
 	holderRenewed, standbyRenewed time.Duration
 	// vacancyStart is when the current standby could first have seen the lease vacant.
-	vacancyStart          time.Duration
-	nextVacate, nextOffer time.Duration
-	leader                store.LeaderTracker
+	vacancyStart                time.Duration
+	nextVacate, nextOffer       time.Duration
+	holderLeader, standbyLeader store.LeaderTracker
+	// takeoverEnd is the time until which a ready standby may replace a deposed holder before it is displaced.
+	takeoverEnd time.Duration
 	// deposedRenewal is that of the standby slot when its process lost the commit log, or zero.
 	deposedRenewal uint64
 	// candidates is in order of registration.
@@ -51,8 +57,13 @@ func (a *Arbiter) Observe(now time.Duration, view *pb.View) {
 	if previous.GetHolder() != nil || previous.GetRestoring() || !hasSameStandby {
 		a.vacancyStart = now
 	}
-	if a.leader.IsDeposedBy(view, state.Standby) {
+	if a.standbyLeader.IsDeposedBy(view, state.Standby) {
 		a.deposedRenewal = state.Standby.Renewal
+	}
+	if a.holderLeader.IsDeposedBy(view, state.Holder) && state.Standby.GetReady() {
+		a.takeoverEnd = now + takeoverTimeout
+	} else if state.Epoch != previous.GetEpoch() {
+		a.takeoverEnd = 0
 	}
 	a.state, a.leaseDuration = state, time.Duration(view.LeaseDuration)*time.Microsecond
 }
@@ -105,7 +116,7 @@ func (a *Arbiter) expireSlots(now time.Duration) (updates []*pb.Update) {
 // selectCandidate prefers the highest rank and then the latest registration: in a rolling
 // restart that node has been restarted already.
 func (a *Arbiter) selectCandidate(now time.Duration) *pb.Candidate {
-	if now < a.nextOffer || !store.IsPrimary(a.state) {
+	if now < max(a.nextOffer, a.takeoverEnd) || !store.IsPrimary(a.state) {
 		return nil
 	}
 	var selected *registration

@@ -89,3 +89,30 @@ func TestStandbyIsVacatedWhenItsProcessLosesTheCommitLog(t *testing.T) {
 	require.Empty(t, observeLeader(""))
 	require.Equal(t, []*pb.Update{NewVacateUpdate(standby)}, observeLeader("second"))
 }
+
+func TestNewLeaderLeavesTheTakeoverToAReadyStandby(t *testing.T) {
+	for _, hasAcquired := range []bool{false, true} {
+		state := &pb.State{
+			Holder:  &pb.Slot{Candidate: &pb.Candidate{Origin: 1, Address: "first"}, Renewal: 1},
+			Standby: &pb.Slot{Candidate: &pb.Candidate{Origin: 2, Priority: 1}, Renewal: 2, Ready: true},
+		}
+		var arbiter Arbiter
+		getOffer := func(now time.Duration, leader string) *pb.Candidate {
+			arbiter.Observe(now, &pb.View{State: state.CloneVT(), LeaseDuration: 2e6, LeaderAddresses: []string{leader}})
+			_, offer := arbiter.Tick(now)
+			return offer
+		}
+		require.Nil(t, getOffer(0, "first"))
+		newLeader := &pb.Candidate{Origin: 3, Priority: 1, Placement: pb.Candidate_PLACEMENT_LOG_LEADER}
+		arbiter.AddCandidate(newLeader)
+		require.Nil(t, getOffer(0, "third"))
+		if hasAcquired {
+			require.NoError(t, store.ApplyUpdate(state,
+				&pb.Update{Kind: pb.Update_KIND_ACQUIRE, Candidate: state.Standby.Candidate}))
+			require.Equal(t, newLeader, getOffer(1, "third"))
+		} else {
+			require.Nil(t, getOffer(takeoverTimeout-1, "third"))
+			require.Equal(t, newLeader, getOffer(takeoverTimeout, "third"))
+		}
+	}
+}

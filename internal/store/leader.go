@@ -22,3 +22,9 @@ func (t *LeaderTracker) IsDeposedBy(view *pb.View, slot *pb.Slot) bool {
 	}
 	return previous != "" && slot.GetCandidate().GetAddress() == previous
 }
+
+// IsLeaderOf reports whether the process of slot, which may be nil, leads the commit log in view.
+func IsLeaderOf(view *pb.View, slot *pb.Slot) bool {
+	addresses := view.GetLeaderAddresses()
+	return len(addresses) > 0 && addresses[0] != "" && addresses[0] == slot.GetCandidate().GetAddress()
+}

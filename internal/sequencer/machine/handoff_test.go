@@ -97,3 +97,11 @@ func TestHolderIsDeposedWithTheLeadershipOfItsProcess(t *testing.T) {
 		require.False(t, m.isHolderDeposed(), name)
 	}
 }
+
+func TestFormerLeaderDeposesNobodyByItsStaleView(t *testing.T) {
+	holder := &pb.Candidate{Address: "holder", Placement: pb.Candidate_PLACEMENT_LOG_LEADER}
+	m := newMachineWithSlots(&pb.Slot{Candidate: holder, Renewal: 7}, nil)
+	m.observeLogLeader(&pb.View{LeaderAddresses: []string{"former leader"}})
+	m.observeLogLeader(&pb.View{LeaderAddresses: []string{"holder"}})
+	require.False(t, m.isHolderDeposed())
+}

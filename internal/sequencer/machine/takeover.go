@@ -90,6 +90,9 @@ type logLeader struct {
 func (m *Machine) observeLogLeader(view *pb.View) {
 	if holder := m.state.GetHolder(); m.leader.IsDeposedBy(view, holder) {
 		m.deposedRenewal = holder.Renewal
+	} else if store.IsLeaderOf(view, holder) {
+		// The previous view was stale, as is the first one of a former leader after a pause.
+		m.deposedRenewal = 0
 	}
 }
 
