@@ -18,7 +18,15 @@ const (
 	// procsPerBusyCore leaves room for bursts. A process at its limit grows by this factor per sample.
 	procsPerBusyCore = 1.25
 	minProcs         = 3
+	// announcedLoadFactor is the growth of CPU usage that AnnounceLoad expects.
+	announcedLoadFactor = 2
 )
+
+// loadAnnouncements wakes GovernProcs.
+var loadAnnouncements = make(chan struct{}, 1)
+
+// AnnounceLoad makes GovernProcs add threads now, for a role whose work would otherwise queue until samples show it.
+func AnnounceLoad() { wakeup.Notify(loadAnnouncements) }
 
 // procsGovernor chooses GOMAXPROCS from recent CPU usage.
 type procsGovernor struct {
@@ -38,17 +46,42 @@ func (g *procsGovernor) observe(busyCores float64) int {
 	return min(max(int(math.Ceil(slices.Max(g.usage)*procsPerBusyCore))+1, minProcs), g.maxProcs)
 }
 
+// observeAnnouncement is observe for an announced load.
+func (g *procsGovernor) observeAnnouncement() int {
+	return g.observe(announcedLoadFactor * slices.Max(append(g.usage, 0)))
+}
+
 // GovernProcs keeps GOMAXPROCS near the number of cores that this process uses, until ctx ends.
 // Further threads only spin, and on a shared machine they are preempted while they hold work that the
 // others wait for. It does nothing if the environment sets GOMAXPROCS. See journal/shared-machine.md.
 func GovernProcs(ctx context.Context) {
-	governor := procsGovernor{maxProcs: runtime.GOMAXPROCS(0)}
-	lastTime := time.Now()
 	lastCPUTime, isSupported := getCPUTime()
-	for isSupported && os.Getenv("GOMAXPROCS") == "" && wakeup.SleepUntilTick(ctx, usageInterval) {
-		now := time.Now()
-		cpuTime, _ := getCPUTime()
-		runtime.GOMAXPROCS(governor.observe(float64(cpuTime-lastCPUTime) / float64(now.Sub(lastTime))))
-		lastTime, lastCPUTime = now, cpuTime
+	if !isSupported || os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	var governor procsGovernor
+	// With isDefault, the runtime sets GOMAXPROCS and follows the limit of the cgroup.
+	for lastTime, isDefault := time.Now(), true; ; {
+		if isDefault {
+			governor.maxProcs = runtime.GOMAXPROCS(0)
+		}
+		var procs int
+		select {
+		case <-ctx.Done():
+			return
+		case <-loadAnnouncements:
+			procs = governor.observeAnnouncement()
+		case <-time.After(wakeup.GetTickDelay(usageInterval)):
+			now := time.Now()
+			cpuTime, _ := getCPUTime()
+			procs = governor.observe(float64(cpuTime-lastCPUTime) / float64(now.Sub(lastTime)))
+			lastTime, lastCPUTime = now, cpuTime
+		}
+		if procs < governor.maxProcs {
+			runtime.GOMAXPROCS(procs)
+		} else if !isDefault {
+			runtime.SetDefaultGOMAXPROCS()
+		}
+		isDefault = procs == governor.maxProcs
 	}
 }

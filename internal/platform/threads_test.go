@@ -23,5 +23,7 @@ func TestProcsRiseAtOnceAndFallSlowly(t *testing.T) {
 	require.LessOrEqual(t, stepCount, 7, "a saturated process must get every core")
 	require.Equal(t, 32, observe(3, usageSampleCount-1))
 	require.Equal(t, 5, observe(3, 1))
+	require.Equal(t, 9, governor.observeAnnouncement())
+	require.Equal(t, 9, observe(3, usageSampleCount-1))
 	require.Equal(t, 2, (&procsGovernor{maxProcs: 2, usage: make([]float64, usageSampleCount)}).observe(0))
 }

@@ -35,7 +35,12 @@ func SleepUntilTick(ctx context.Context, interval time.Duration) bool {
 
 // WaitUntilTick is SleepUntilTick, but also returns after a notification on channel.
 func WaitUntilTick(ctx context.Context, channel <-chan struct{}, interval time.Duration) bool {
-	return Wait(ctx, channel, interval-time.Duration(time.Now().UnixNano())%interval)
+	return Wait(ctx, channel, GetTickDelay(interval))
+}
+
+// GetTickDelay returns the time until the next multiple of interval on the wall clock.
+func GetTickDelay(interval time.Duration) time.Duration {
+	return interval - time.Duration(time.Now().UnixNano())%interval
 }
 
 // Sleep waits for duration. It returns false once ctx has ended.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/buildinfo"
+	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/timing"
@@ -37,6 +38,9 @@ func (b *Backend) runMonitor() {
 		// In this order, a process whose view says that it is ready also routes by that view.
 		if !view.HasSameRevision(b.cluster.GetView()) {
 			b.router.UpdateTable(view)
+		}
+		if b.config.OwnsProcess && view.GetLeader(0).IsLocal && !b.cluster.GetView().GetLeader(0).IsLocal {
+			platform.AnnounceLoad()
 		}
 		b.enqueuer.UpdateAdmission(view)
 		b.cluster.PublishView(view)
