@@ -9,6 +9,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [The baseline](baseline.md)
 - [Where the time goes at 97845f1](where-the-time-goes-97845f1.md)
 - [Where the time goes with relays](where-the-time-goes-with-relays.md)
+- [Where the time goes in five hops](where-the-time-goes-in-five-hops.md)
 - [Dropping cluster versions 3 and 4](dropping-versions-3-and-4.md)
 - [The commit path of protocol 4](commit-path.md)
 - [Scaling figures of commit 6c00ec4](scaling-figures.md)
