@@ -16,20 +16,14 @@ import (
 // lane, and then again without it. Such a read waits for a slot of each larger size class in turn. The
 // reads of the commit path have no limit and are served at once.
 
-// writeResult buffers the reply to request, and returns the size of result. After a cache miss the reply follows
-// later.
-func (s *session) writeResult(requestID uint64, request *pb.ReadRequest, result *pb.ReadResult) int64 {
-	if request.IsMemoryOnly && store.IsCacheMiss(result) {
-		s.serveMiss(requestID, request)
-		return 0
-	}
+// writeResult buffers the reply to request.
+func (s *session) writeResult(requestID uint64, request *pb.ReadRequest, result *pb.ReadResult) {
 	byteCount := result.SizeVT()
 	if store.ExceedsMaxBytes(request, result, byteCount) {
 		result = store.NewFailedResult(store.ErrLargeResult)
 	}
 	s.server.activity.ObserveRead(request, result, byteCount)
 	s.conn.Write(wire.Frame{Type: wire.TypeReply, RequestID: requestID}, result)
-	return int64(byteCount)
 }
 
 func (s *session) serveLargeRead(reply wire.Frame, request *pb.ReadRequest) {

@@ -12,6 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -22,11 +23,12 @@ type slowDiskBackend struct {
 }
 
 func (slowDiskBackend) Watch(_ context.Context, emit func(*pb.View)) {
-	emit(&pb.View{State: &pb.State{}})
+	emit(&pb.View{State: &pb.State{ClusterVersion: wire.MaxVersion}})
 }
-func (slowDiskBackend) MeasureQueues() flow.Delays { return flow.Delays{} }
-func (slowDiskBackend) CheckReady() error          { return nil }
-func (slowDiskBackend) Now() int64                 { return 1 }
+func (slowDiskBackend) MeasureQueues() flow.Delays     { return flow.Delays{} }
+func (slowDiskBackend) CheckReady() error              { return nil }
+func (slowDiskBackend) Now() int64                     { return 1 }
+func (slowDiskBackend) ReadClock() clustertime.Reading { return clustertime.Reading{} }
 
 func (b slowDiskBackend) Read(ctx context.Context, requests []*pb.ReadRequest) (results []*pb.ReadResult) {
 	for _, request := range requests {
@@ -49,7 +51,7 @@ func dialSlowDiskServer(t *testing.T) (*wire.Conn, slowDiskBackend) {
 	require.NoError(t, err)
 	endpoint, backend := &wire.Endpoint{}, slowDiskBackend{diskReady: make(chan struct{})}
 	server := New(endpoint, backend)
-	server.view.Store(&pb.View{State: &pb.State{}})
+	server.view.Store(&pb.View{State: &pb.State{ClusterVersion: wire.MaxVersion}})
 	go server.Run(t.Context())
 	go endpoint.Serve(t.Context(), listener)
 	conn, err := new(wire.Endpoint).Dial(t.Context(), listener.Addr().String(), store.Service)

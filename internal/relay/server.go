@@ -23,6 +23,7 @@ import (
 	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
+	"github.com/seqkv/seqkv/internal/workerpool"
 )
 
 // Backend is the part of store.Backend that every relay needs.
@@ -71,6 +72,14 @@ type Server struct {
 	loops     []*receiveLoop
 	joinCount atomic.Uint64
 
+	// ctx ends with Run.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// readWorkers run groupCount values of *readGroup, which then go to idleGroups.
+	readWorkers workerpool.Pool
+	groupCount  atomic.Int32
+	idleGroups  sync.Pool
+
 	mutex    sync.Mutex
 	arbiter  lease.Arbiter
 	sessions map[*session]struct{}
@@ -105,6 +114,7 @@ func New(endpoint *wire.Endpoint, backend Backend) *Server {
 	} else {
 		s.sources = verdict.NewHostLinks(endpoint, s.serveSource)
 	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.loops = newReceiveLoops(s)
 	s.activity = activity.NewRecorder(activity.NewStageMeter(endpoint.Name, stageSeconds))
 	s.isAvoided.Store(true)
@@ -123,6 +133,8 @@ func (s *Server) SetLocalNode(local LocalNode) {
 func (s *Server) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	defer s.readWorkers.Close()
+	defer s.cancel()
 	tasks.Go(func() { s.backend.Watch(ctx, func(view *pb.View) { s.observeView(ctx, view) }) })
 	if s.store != nil {
 		tasks.Go(func() { s.watchBarrier(ctx) })
@@ -134,11 +146,12 @@ func (s *Server) Run(ctx context.Context) {
 	tasks.Go(func() { s.measureQueues(ctx) })
 	tasks.Go(func() { s.activity.Run(ctx) })
 	for _, loop := range s.loops {
-		tasks.Go(func() { loop.run(ctx) })
+		tasks.Go(func() { loop.poller.Run(ctx) })
 	}
 	for s.awaitTick(ctx, timing.TickInterval) {
 		s.tickArbiter(ctx)
 		s.updateAvoidance(time.Now())
+		s.updateRoundInterval()
 	}
 }
 

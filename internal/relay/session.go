@@ -39,11 +39,8 @@ type session struct {
 	// purge is nil until the connection has requested one.
 	purge *purgeRun
 
-	// loop is nil unless it receives the frames. sharedCost is the cost of the reads in its groups.
-	loop       *receiveLoop
-	sharedCost atomic.Int64
-	// missCount is the number of reads in serveMiss.
-	missCount atomic.Int32
+	// grouper is that of the goroutine that receives the frames.
+	grouper *readGrouper
 
 	// decoder and transaction validate entries on the receiving goroutine.
 	decoder     txn.Decoder
@@ -62,6 +59,7 @@ type session struct {
 func (s *Server) serveConnection(conn *wire.Conn) {
 	session := &session{
 		server: s, conn: conn, readGate: lane.NewGate(), taskSlots: make(chan struct{}, maxSessionTasks),
+		grouper: &readGrouper{server: s},
 	}
 	conn.SetGate(s.requestGate)
 	session.reads.initialize(session)
@@ -77,7 +75,11 @@ func (s *Server) serveConnection(conn *wire.Conn) {
 		if frame.Type == store.TypeRegister && session.joinLoop() {
 			break
 		}
+		if !conn.HasBufferedInput() {
+			session.grouper.dispatch()
+		}
 	}
+	session.grouper.dispatch()
 	s.removeSession(session)
 	s.erasures.removeSession(session)
 	if s.verdicts.Remove(conn) {
@@ -86,8 +88,6 @@ func (s *Server) serveConnection(conn *wire.Conn) {
 	if session.watches != nil {
 		session.watches.Close()
 	}
-	session.reads.close()
-	session.lookups.close()
 	session.tasks.Wait()
 	// A closed connection is the fastest sign of a crashed sequencer. The update has no effect if
 	// the node has renewed through another connection since.
@@ -105,26 +105,6 @@ func (s *session) receiveFrame(frame wire.Frame) {
 	if err != nil || frame.Type != store.TypeEnqueue {
 		frame.Release()
 	}
-	if !s.conn.HasBufferedInput() || s.loop != nil {
-		s.reads.dispatch()
-		s.lookups.dispatch()
-	}
-}
-
-// joinLoop serves the connection in a receive loop until it closes. It returns false at once if
-// that is not possible.
-func (s *session) joinLoop() bool {
-	s.reads.dispatch()
-	s.lookups.dispatch()
-	loops := s.server.loops
-	if len(loops) == 0 {
-		return false
-	}
-	s.loop = loops[s.server.joinCount.Add(1)%uint64(len(loops))]
-	if s.loop.poller.Receive(s.conn, s.receiveFrame) != nil {
-		s.loop = nil
-	}
-	return s.loop != nil
 }
 
 func (s *session) handleFrame(frame wire.Frame) error {

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,9 +32,16 @@ const (
 	queryAllowanceBytes = 1 << 20
 )
 
+var (
+	emptyBlock   = newRecord(recordEntries, 0)
+	blockBuffers = sync.Pool{New: func() any { return new(record) }}
+)
+
 // block is the entries of one record.
 type block struct {
-	data      record
+	data record
+	// buffer, if not nil, gets the memory of data once that has been copied.
+	buffer    *record
 	callbacks []func(error)
 	deadline  time.Time
 	// fragments are the shares of bulkQueue.window that the entries hold.
@@ -60,9 +68,9 @@ type Enqueuer struct {
 	isTimerRunning               bool
 	// maxPendingBytes applies to each of these.
 	pendingBytes, largePendingBytes int
-	// The size of the last block sent predicts that of the next.
-	lastBytes, lastCount int
-	bulk                 bulkQueue
+	// The entry count of the last block sent predicts that of the next.
+	lastCount int
+	bulk      bulkQueue
 	// meter measures the wait of full blocks. A block that is not full waits only to collect entries.
 	meter flow.QueueMeter
 }
@@ -167,16 +175,10 @@ func (e *Enqueuer) Enqueue(entry txn.Entry, done func(error)) {
 // appendEntry adds entry to the last block, or to a new one, and returns that. It requires e.mutex.
 func (e *Enqueuer) appendEntry(entry txn.Entry, done func(error)) *block {
 	if len(e.waiting) == 0 || e.waiting[len(e.waiting)-1].isFull() {
-		byteCount, entryCount := len(entry)+8, 1
-		if e.inFlightCount > 0 {
-			byteCount, entryCount = max(byteCount, min(e.lastBytes, maxBlockBytes)), max(entryCount, e.lastCount)
-		}
+		buffer := blockBuffers.Get().(*record)
 		e.waiting = append(e.waiting, &block{
-			data: newRecord(
-				recordEntries,
-				byteCount,
-			),
-			callbacks: make([]func(error), 0, entryCount),
+			data: append((*buffer)[:0], emptyBlock...), buffer: buffer,
+			callbacks: make([]func(error), 0, e.lastCount+e.lastCount/4+1),
 			deadline:  time.Now().Add(timing.RequestTimeout),
 		})
 		e.pendingBytes += recordHeaderBytes
@@ -223,7 +225,7 @@ func (e *Enqueuer) sendAndUnlock() {
 		e.inFlightCount, e.inFlightBytes = e.inFlightCount+1, e.inFlightBytes+len(next.data)
 		e.pacer.ObserveSend(now)
 		e.meter.ObserveDeparture(now, timing.RequestTimeout-next.deadline.Sub(now), len(e.waiting) > 0)
-		e.lastBytes, e.lastCount = len(next.data), len(next.callbacks)
+		e.lastCount = len(next.callbacks)
 		sendable = append(sendable, next)
 	}
 	e.mutex.Unlock()
@@ -256,6 +258,14 @@ func (e *Enqueuer) sendLargeEntry(entry txn.Entry, done func(error)) {
 // sendBlock compresses and proposes next. When that has ended, it calls release and then the callbacks.
 func (e *Enqueuer) sendBlock(p *proposer, next *block, release func()) {
 	data := next.data.compress()
+	if next.buffer != nil {
+		if data.getKind() == recordEntries {
+			data = slices.Clone(data)
+		}
+		// Only the length of next.data is used from here on.
+		*next.buffer = next.data
+		blockBuffers.Put(next.buffer)
+	}
 	e.enqueuedBytes.Add(uint64(len(next.data)))
 	entryBytes.Add(float64(len(next.data)))
 	compressedEntryBytes.Add(float64(len(data)))

@@ -111,10 +111,12 @@ func newShardedRead(table *routingTable, request *pb.ReadRequest, snapshot parti
 	for index, key := range request.Keys {
 		r.keyParts[index] = r.findPart(table.shards.SearchKey(key), true)
 		part := r.parts[r.keyParts[index]].request
-		if part.Keys == nil {
-			part.Keys = make([][]byte, 0, min(len(request.Keys)-index, 16))
+		// A part whose keys are consecutive shares those of request.
+		if count := len(part.Keys); count == 0 || &part.Keys[count-1] == &request.Keys[index-1] {
+			part.Keys = request.Keys[index-count : index+1 : index+1]
+		} else {
+			part.Keys = append(part.Keys, key)
 		}
-		part.Keys = append(part.Keys, key)
 	}
 	for _, id := range request.OutcomeIds {
 		index := r.findPart(table.shards.SearchSlot(topology.GetSlot(id)), false)
@@ -256,7 +258,11 @@ func (r *shardedRead) mergeValues(byteCount int) error {
 			)
 		}
 	}
-	result.Values = make([]byte, 0, min(byteCount, txn.MaxReadBytes))
+	if len(r.parts) == 1 {
+		result.Values = r.parts[0].result.Values
+	} else {
+		result.Values = make([]byte, 0, min(byteCount, txn.MaxReadBytes))
+	}
 	valueBytes := 0
 	for _, index := range r.keyParts {
 		version, value := store.ReadValue(&readers[index])
@@ -266,7 +272,9 @@ func (r *shardedRead) mergeValues(byteCount int) error {
 		} else if readers[index].Failed() {
 			return txn.ErrMalformed.Withf("shard returned too few values for %d keys", len(r.parts[index].request.Keys))
 		}
-		result.Values = store.AppendValue(result.Values, version, value)
+		if len(r.parts) > 1 {
+			result.Values = store.AppendValue(result.Values, version, value)
+		}
 	}
 	for _, index := range r.outcomeParts {
 		partResult := r.parts[index].result
