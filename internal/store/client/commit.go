@@ -3,12 +3,12 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/resend"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -17,96 +17,76 @@ import (
 // maxRestoreTimeoutDoublings limits the timeout for one batch of a restore, which may cross a slow link.
 const maxRestoreTimeoutDoublings = 5
 
-type pendingCommit struct {
-	batch *pb.Batch
-	done  func(error)
-}
+var errCommitLinkClosed = txn.ErrUnavailable.Withf("the link of the batch has closed")
 
-// commitQueue holds the unacknowledged batches of a Log. The sequencer bounds their number.
-type commitQueue struct {
-	mutex   sync.Mutex
-	pending []*pendingCommit
+// commitRoute is the resend.Route of the batches of a Log. The sequencer bounds their number.
+type commitRoute struct {
 	// link is nil while there is no connection.
-	link *link
-	// lastProgress is when the oldest pending batch became the oldest, or was sent again.
-	lastProgress time.Time
-	// restoreStallCount is the number of times that a batch of a restore has timed out.
+	link atomic.Pointer[link]
+	// lastProgress is when the oldest outstanding batch became the oldest, or was sent again.
+	lastProgress atomic.Pointer[time.Time]
+	// restoreStallCount is the number of times that a batch of a restore has timed out. It belongs to maintainCommitLink.
 	restoreStallCount int
-	isClosed          bool
 }
 
 // Commit implements store.Log. It retransmits until the batch is committed, fenced or found
 // invalid, or Close.
 func (l *Log) Commit(batch *pb.Batch, done func(error)) {
 	l.commitOnce.Do(func() { go l.maintainCommitLink() })
-	q := &l.commits
-	commit := &pendingCommit{batch: batch, done: done}
-	q.mutex.Lock()
-	if q.isClosed {
-		q.mutex.Unlock()
-		go done(ErrClosed)
-		return
+	if _, exists := l.commits.GetOldest(); !exists {
+		l.commitRoute.recordProgress()
 	}
-	if len(q.pending) == 0 {
-		q.lastProgress = time.Now()
-	}
-	q.pending = append(q.pending, commit)
-	commitLink := q.link
-	if commitLink != nil {
-		q.startCommit(commitLink, commit)
-	}
-	q.mutex.Unlock()
+	l.commits.Submit(batch, time.Time{}, func(_ *pb.State, err error) { done(err) })
+}
+
+func (r *commitRoute) recordProgress() { r.lastProgress.Store(new(time.Now())) }
+
+func (r *commitRoute) SelectTarget() *link { return r.link.Load() }
+
+func (r *commitRoute) IsReachable(commitLink *link) bool {
+	return commitLink != nil && commitLink.Context().Err() == nil
+}
+
+func (r *commitRoute) Flush(commitLink *link) {
 	if commitLink != nil {
 		commitLink.Flush()
 	}
 }
 
-func (q *commitQueue) startCommit(commitLink *link, commit *pendingCommit) {
-	commitLink.Start(wire.Frame{Type: store.TypeCommit}, commit.batch, func(_ wire.Frame, err error) {
+func (r *commitRoute) Send(commitLink *link, batch *pb.Batch, _ int, done resend.DoneFunc) error {
+	commitLink.Start(wire.Frame{Type: store.TypeCommit}, batch, func(_ wire.Frame, err error) {
 		if err != nil && !errors.Is(err, txn.ErrFenced) && !errors.Is(err, txn.ErrInvalidArgument) {
 			commitLink.Close()
-			return
+			err = errCommitLinkClosed
+		} else {
+			r.recordProgress()
 		}
-		q.mutex.Lock()
-		index := slices.Index(q.pending, commit)
-		if index >= 0 {
-			q.pending, q.lastProgress = slices.Delete(q.pending, index, index+1), time.Now()
-		}
-		q.mutex.Unlock()
-		if index >= 0 {
-			commit.done(err)
-		}
+		done(nil, err)
 	})
+	return nil
 }
 
-// attachLink sends every pending batch on commitLink, which may be nil.
-func (q *commitQueue) attachLink(commitLink *link) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.link, q.lastProgress = commitLink, time.Now()
-	if commitLink != nil {
-		for _, commit := range q.pending {
-			q.startCommit(commitLink, commit)
-		}
-		commitLink.Flush()
-	}
+// attachCommitLink sends every outstanding batch on commitLink, which may be nil.
+func (l *Log) attachCommitLink(commitLink *link) {
+	l.commitRoute.recordProgress()
+	l.commitRoute.link.Store(commitLink)
+	l.commits.Dispatch()
 }
 
-// isStalled reports whether the oldest batch has timed out. For a restore, that doubles the timeout.
-func (q *commitQueue) isStalled() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
+// isCommitStalled reports whether the oldest batch has timed out. For a restore, that doubles the timeout.
+func (l *Log) isCommitStalled() bool {
 	// The batches then go to another store process. Repeating one is harmless: see store.ApplyBatch.
-	timeout := timing.AttemptTimeout << min(q.restoreStallCount, maxRestoreTimeoutDoublings)
-	isStalled := len(q.pending) > 0 && time.Since(q.lastProgress) > timeout
-	if isStalled && q.pending[0].batch.Restore != nil {
-		q.restoreStallCount++
+	r := &l.commitRoute
+	oldest, exists := l.commits.GetOldest()
+	isStalled := exists &&
+		time.Since(*r.lastProgress.Load()) > timing.AttemptTimeout<<min(r.restoreStallCount, maxRestoreTimeoutDoublings)
+	if isStalled && oldest.Restore != nil {
+		r.restoreStallCount++
 	}
 	return isStalled
 }
 
 func (l *Log) maintainCommitLink() {
-	q := &l.commits
 	r := route{client: l.client, failures: l.client.commitFailures}
 	r.run(l.ctx, func(ctx context.Context, address string) bool {
 		dialContext, cancel := context.WithTimeout(ctx, r.scaleTimeout(streamTimeout))
@@ -116,8 +96,8 @@ func (l *Log) maintainCommitLink() {
 			return false
 		}
 		defer commitLink.Close()
-		q.attachLink(commitLink)
-		defer q.attachLink(nil)
+		l.attachCommitLink(commitLink)
+		defer l.attachCommitLink(nil)
 		for {
 			select {
 			case <-ctx.Done():
@@ -126,17 +106,11 @@ func (l *Log) maintainCommitLink() {
 				return false
 			case <-time.After(timing.HeartbeatInterval):
 			}
-			if q.isStalled() || commitLink.isLeaving.Load() {
+			if l.isCommitStalled() || commitLink.isLeaving.Load() {
 				return false
 			}
 			r.recordSuccess()
 		}
 	})
-	q.mutex.Lock()
-	pending := q.pending
-	q.pending, q.isClosed = nil, true
-	q.mutex.Unlock()
-	for _, commit := range pending {
-		commit.done(ErrClosed)
-	}
+	l.commits.Close(ErrClosed)
 }

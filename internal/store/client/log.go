@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
+	"github.com/seqkv/seqkv/internal/store/resend"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
@@ -39,7 +40,8 @@ type Log struct {
 	leaseLinks map[string]*link
 
 	checkOnce, commitOnce sync.Once
-	commits               commitQueue
+	commits               resend.Queue[*pb.Batch, *link]
+	commitRoute           commitRoute
 }
 
 var _ store.Log = (*Log)(nil)
@@ -51,6 +53,7 @@ func (c *Client) OpenLog() *Log {
 		updateRoute: route{client: c, failures: newFailureTimes(timing.ElectionGrace)},
 		leaseLinks:  make(map[string]*link),
 	}
+	l.commits.Route = &l.commitRoute
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
 	c.logCount.Add(1)
 	context.AfterFunc(l.ctx, func() { c.logCount.Add(-1) })

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,15 +12,48 @@ import (
 
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/resend"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
+// sentRecord stays outstanding until the test calls done.
+type sentRecord struct {
+	data record
+	done resend.DoneFunc
+}
+
+// recordingRoute keeps the records that it is sent.
+type recordingRoute struct {
+	mutex sync.Mutex
+	sent  []sentRecord
+}
+
+func (*recordingRoute) SelectTarget() membership.Leader    { return membership.Leader{} }
+func (*recordingRoute) IsReachable(membership.Leader) bool { return true }
+func (*recordingRoute) Flush(membership.Leader)            {}
+
+func (r *recordingRoute) Send(_ membership.Leader, data record, _ int, done resend.DoneFunc) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.sent = append(r.sent, sentRecord{data, done})
+	return nil
+}
+
+// takeSentRecords returns the records that e, a result of newLeaderlessEnqueuer, has sent since the last call.
+func takeSentRecords(e *Enqueuer) (sent []sentRecord) {
+	route := e.queue.Route.(*recordingRoute)
+	route.mutex.Lock()
+	defer route.mutex.Unlock()
+	sent, route.sent = route.sent, nil
+	return sent
+}
+
 // newLeaderlessEnqueuer returns an enqueuer whose records stay outstanding until the test ends them.
 func newLeaderlessEnqueuer(t *testing.T) *Enqueuer {
 	e := NewEnqueuer(&wire.Endpoint{}, func() *membership.View { return &membership.View{} }, &Set{}, 64<<20)
-	e.proposer.getReplica = func(uint32) *Replica { return nil }
+	e.queue.Route = &recordingRoute{}
 	t.Cleanup(func() {
 		e.Close()
 		time.Sleep(time.Second)
@@ -35,29 +69,18 @@ func newSizedEntry(valueBytes int) txn.Entry {
 // sharedLog commits the records of several enqueuers in order, over one link of 20 MB/s before compression.
 type sharedLog struct {
 	enqueuers []*Enqueuer
-	queue     []*proposal
-	// sources has the enqueuer of each record in queue.
-	sources map[*proposal]*Enqueuer
+	queue     []sentRecord
 }
 
-func newSharedLog(enqueuers ...*Enqueuer) *sharedLog {
-	return &sharedLog{enqueuers: enqueuers, sources: map[*proposal]*Enqueuer{}}
-}
+func newSharedLog(enqueuers ...*Enqueuer) *sharedLog { return &sharedLog{enqueuers: enqueuers} }
 
 func (l *sharedLog) commitOldestRecord() {
 	for _, e := range l.enqueuers {
-		e.proposer.mutex.Lock()
-		for _, item := range e.proposer.outstanding {
-			if l.sources[item] == nil {
-				l.queue, l.sources[item] = append(l.queue, item), e
-			}
-		}
-		e.proposer.mutex.Unlock()
+		l.queue = append(l.queue, takeSentRecords(e)...)
 	}
 	oldest := l.queue[0]
 	time.Sleep(time.Duration(oldest.data.getExpandedBytes()) * time.Second / 20e6)
-	l.sources[oldest].proposer.complete(oldest, 0, nil, nil)
-	delete(l.sources, oldest)
+	oldest.done(nil, nil)
 	l.queue = l.queue[1:]
 }
 

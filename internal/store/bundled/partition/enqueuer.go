@@ -12,6 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -54,11 +55,11 @@ func (b *block) isFull() bool {
 
 // Enqueuer coalesces the entries of this process into records. It has no goroutine.
 type Enqueuer struct {
-	// Large entries have their own proposer, because the others may pass them.
-	proposer, largeProposer proposer
-	maxPendingBytes         int
-	admission               atomic.Pointer[Admission]
-	enqueuedBytes           atomic.Uint64
+	// Large entries have their own queue, because the others may pass them.
+	queue, largeQueue recordQueue
+	maxPendingBytes   int
+	admission         atomic.Pointer[Admission]
+	enqueuedBytes     atomic.Uint64
 
 	mutex sync.Mutex
 	// waiting are the blocks that are not sent yet. All but the last are full.
@@ -85,13 +86,13 @@ func NewEnqueuer(
 ) *Enqueuer {
 	selectLeader := func() membership.Leader { return getView().QueueLeader }
 	e := &Enqueuer{
-		proposer: proposer{
+		queue: recordQueue{Route: &proposer{
 			link: membership.LinkEnqueue, selectLeader: selectLeader, getReplica: replicas.GetReplica,
 			multicaster: &multicaster{endpoint: endpoint, getView: getView, replicas: replicas},
-		},
-		largeProposer: proposer{
+		}},
+		largeQueue: recordQueue{Route: &proposer{
 			link: membership.LinkEnqueue, selectLeader: selectLeader, getReplica: replicas.GetReplica,
-		},
+		}},
 		maxPendingBytes: maxPendingBytes,
 		pacer:           flow.Pacer{MinInterval: minBlockInterval, MaxInterval: maxBlockInterval, InFlightCount: pacedBlockCount},
 	}
@@ -121,15 +122,15 @@ func (e *Enqueuer) GetQueueDelays() flow.Delays {
 
 // Tick follows a change of the leader and fails the entries that have timed out. Call it after each view.
 func (e *Enqueuer) Tick(now time.Time) {
-	e.proposer.tick(now)
-	e.largeProposer.tick(now)
+	e.queue.Tick(now)
+	e.largeQueue.Tick(now)
 	e.refuseBulkEntries(now.Add(-timing.AttemptTimeout))
 }
 
 // Close fails all current and future entries.
 func (e *Enqueuer) Close() {
-	e.proposer.close()
-	e.largeProposer.close()
+	e.queue.Close(waitlist.ErrClosed)
+	e.largeQueue.Close(waitlist.ErrClosed)
 }
 
 // Enqueue calls done once entry is durable, refused or in doubt. It does not block.
@@ -230,7 +231,7 @@ func (e *Enqueuer) sendAndUnlock() {
 	}
 	e.mutex.Unlock()
 	for _, next := range sendable {
-		e.sendBlock(&e.proposer, next, func() {
+		e.sendBlock(&e.queue, next, func() {
 			e.mutex.Lock()
 			e.inFlightCount, e.inFlightBytes = e.inFlightCount-1, e.inFlightBytes-len(next.data)
 			e.pacer.ObserveRoundTrip(time.Since(now))
@@ -248,7 +249,7 @@ func (e *Enqueuer) sendLargeEntry(entry txn.Entry, done func(error)) {
 	data := newRecord(recordEntries, len(entry)+binary.MaxVarintLen32).appendElement(entry)
 	next := &block{data: data, callbacks: []func(error){done}, deadline: time.Now().Add(timing.RequestTimeout)}
 	byteCount := len(entry)
-	e.sendBlock(&e.largeProposer, next, func() {
+	e.sendBlock(&e.largeQueue, next, func() {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
 		e.largePendingBytes -= byteCount
@@ -256,7 +257,7 @@ func (e *Enqueuer) sendLargeEntry(entry txn.Entry, done func(error)) {
 }
 
 // sendBlock compresses and proposes next. When that has ended, it calls release and then the callbacks.
-func (e *Enqueuer) sendBlock(p *proposer, next *block, release func()) {
+func (e *Enqueuer) sendBlock(queue *recordQueue, next *block, release func()) {
 	data := next.data.compress()
 	if next.buffer != nil {
 		if data.getKind() == recordEntries {
@@ -269,7 +270,7 @@ func (e *Enqueuer) sendBlock(p *proposer, next *block, release func()) {
 	e.enqueuedBytes.Add(uint64(len(next.data)))
 	entryBytes.Add(float64(len(next.data)))
 	compressedEntryBytes.Add(float64(len(data)))
-	p.add(data, next.deadline, func(_ *pb.State, err error) {
+	queue.Submit(data, next.deadline, func(_ *pb.State, err error) {
 		release()
 		if err == nil {
 			enqueuedEntries.Add(float64(len(next.callbacks)))
@@ -279,5 +280,4 @@ func (e *Enqueuer) sendBlock(p *proposer, next *block, release func()) {
 			done(err)
 		}
 	})
-	p.dispatch()
 }

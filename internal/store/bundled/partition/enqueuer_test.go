@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,19 +14,11 @@ func measurePacing(t *testing.T, getRoundTrip func(elapsed time.Duration) time.D
 	const step, duration = 100 * time.Microsecond, 400 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		e, start, entry := newLeaderlessEnqueuer(t), time.Now(), newSizedEntry(100)
-		isSeen := map[*proposal]bool{}
 		for ; time.Since(start) < duration; time.Sleep(step) {
 			synctest.Wait()
 			e.Enqueue(entry, func(error) {})
-			e.proposer.mutex.Lock()
-			outstanding := slices.Clone(e.proposer.outstanding)
-			e.proposer.mutex.Unlock()
-			for _, item := range outstanding {
-				if isSeen[item] {
-					continue
-				}
-				isSeen[item] = true
-				time.AfterFunc(getRoundTrip(time.Since(start)), func() { e.proposer.complete(item, 0, nil, nil) })
+			for _, item := range takeSentRecords(e) {
+				time.AfterFunc(getRoundTrip(time.Since(start)), func() { item.done(nil, nil) })
 				if time.Since(start) >= duration/2 {
 					rate, maxWait = rate+int(2*time.Second/duration), max(maxWait, step*time.Duration(item.data.getCount()))
 				}
