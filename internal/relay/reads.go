@@ -141,11 +141,13 @@ func (q *readQueue) admitWaiting() {
 }
 
 func (s *Server) read(ctx context.Context, requests []*pb.ReadRequest) []*pb.ReadResult {
+	generation := s.getRoleGeneration()
 	results := s.backend.Read(ctx, requests)
 	if s.view.Load().GetState().GetRestoring() {
 		for index := range results {
 			results[index] = store.NewFailedResult(errRestoring)
 		}
 	}
+	s.refuseStaleResults(generation, requests, results)
 	return results
 }

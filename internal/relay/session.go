@@ -129,7 +129,7 @@ func (s *session) handleFrame(frame wire.Frame) error {
 			return err
 		}
 		return s.startCall(frame, func(ctx context.Context) (wire.Message, error) {
-			return s.server.backend.ManageSnapshot(ctx, request)
+			return s.server.manageSnapshot(ctx, request)
 		})
 	case store.TypeTop:
 		request := &seqkvv1.GetTopRequest{}
@@ -162,6 +162,8 @@ func (s *session) handleEnqueue(frame wire.Frame) error {
 		return s.conn.ReportMalformed(frame, err)
 	}
 	if err := s.transaction.Validate(); err != nil {
+		return err
+	} else if err := s.server.checkTakesCommits(); err != nil {
 		return err
 	}
 	s.subscribeToRelay()
