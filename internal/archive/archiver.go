@@ -24,7 +24,6 @@ import (
 const (
 	DefaultRetention    = 7 * 24 * time.Hour
 	DefaultBaseInterval = 24 * time.Hour
-	DefaultParallelism  = 4
 )
 
 const (
@@ -62,9 +61,9 @@ type Cluster interface {
 type Config struct {
 	// Retention is how far back a restore can go, and BaseInterval the time between two bases.
 	Retention, BaseInterval time.Duration
-	// Parallelism is the number of ranges of a base that are read at a time.
+	// Parallelism is the number of ranges of a base that are read at a time. Zero chooses it by the number of stores.
 	Parallelism int
-	// BytesPerSecond limits the reading of a base. Zero means no limit.
+	// BytesPerSecond limits the reading of a base. It may be AutomaticRate, and zero means no limit.
 	BytesPerSecond int64
 	// Location is the directory or the URL of the destination.
 	Location string
@@ -88,7 +87,7 @@ type Archiver struct {
 	earlierHeadTime atomic.Pointer[time.Time]
 	// lastHeadTime is the Position.Time of the last putHead.
 	lastHeadTime atomic.Int64
-	// partStarts has, for each *partResult in progress, a batch that all of its pages include.
+	// partStarts has, for each *partResult or *manifest in progress, a batch that all of its pages include.
 	partStarts sync.Map
 	// inventory is nil before the first listing, and after the loss of an object.
 	inventory atomic.Pointer[inventory]

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -24,6 +25,8 @@ import (
 
 const (
 	defaultPartBytes = 16 << 20
+	// defaultParallelism applies to a base without a snapshot.
+	defaultParallelism = 4
 	// partsPerProgressWrite keeps the bytes written for progress linear in the size of the base: it is
 	// written once the parts have grown by this fraction.
 	partsPerProgressWrite = 256
@@ -54,7 +57,7 @@ type partResult struct {
 func (a *Archiver) takeBase(ctx context.Context, base *manifest) error {
 	slog.Info("taking a base", "directory", base.Directory, "resumed_parts", len(base.Parts))
 	startTime := time.Now()
-	if err := a.writeParts(ctx, base); err != nil {
+	if err := a.writePendingParts(ctx, base); err != nil {
 		return err
 	}
 	// A write that failed may have published the manifest, so a repetition keeps its end.
@@ -85,14 +88,16 @@ func (r *repository) copyManifest(ctx context.Context, base *manifest) error {
 	return recordWrite(name, data, objectstore.PutIfAbsent(ctx, r.objects, name, data))
 }
 
-// writeParts reads one part of each pending range at a time, and splits ranges while workers are idle.
+// writeParts is writePendingParts without a snapshot. It reads one part of each pending range at a time, and splits
+// ranges while workers are idle.
 func (a *Archiver) writeParts(ctx context.Context, base *manifest) error {
 	ctx, cancel := context.WithCancel(ctx)
 	group, ctx := errgroup.WithContext(ctx)
 	defer func() { cancel(); _ = group.Wait() }()
-	limiter := newRateLimiter(a.config.BytesPerSecond)
+	limiter := newRateLimiter(chooseRate(a.config.BytesPerSecond, minBaseBytesPerSecond, nil))
+	parallelism := cmp.Or(a.config.Parallelism, defaultParallelism)
 	// There are never more pending ranges than this, so no worker blocks.
-	results := make(chan partResult, max(a.config.Parallelism, len(base.Pending)))
+	results := make(chan partResult, max(parallelism, len(base.Pending)))
 	startPart := func(request *pb.PageRequest) {
 		group.Go(func() error {
 			return retry(ctx, "read a part of the base", func() error {
@@ -121,7 +126,7 @@ func (a *Archiver) writeParts(ctx context.Context, base *manifest) error {
 			base.Pending,
 			func(request *pb.PageRequest) bool { return request == result.request },
 		)
-		for _, request := range a.splitRange(ctx, result.remainder, len(base.Pending)+2 <= a.config.Parallelism) {
+		for _, request := range a.splitRange(ctx, result.remainder, len(base.Pending)+2 <= parallelism) {
 			base.Pending = append(base.Pending, request)
 			startPart(request)
 		}

@@ -95,6 +95,8 @@ type manifest struct {
 	ExpiryClockLag *int64 `json:",omitempty"`
 	// Parts are objects of pb.Dump records.
 	Parts []string
+	// Summaries describe Parts if they are as many. A base without a snapshot has none.
+	Summaries []partSummary `json:",omitempty"`
 	// Pending are the ranges that no part covers yet.
 	Pending []*pb.PageRequest `json:",omitempty"`
 

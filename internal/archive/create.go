@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/seqkv/seqkv/internal/clustercopy"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/platform/dirsync"
 	"github.com/seqkv/seqkv/internal/platform/sharedfile"
@@ -46,7 +47,7 @@ var errRestoring = txn.ErrUnavailable.Withf(
 var errCorruptCopy = &txn.Error{Reason: "STORAGE_CORRUPT"}
 
 // Create writes a backup of source to path, which it replaces only once the backup is complete and
-// synced. A bytesPerSecond of zero means no limit.
+// synced. bytesPerSecond may be AutomaticRate, and zero means no limit.
 func Create(
 	ctx context.Context,
 	source Source,
@@ -63,7 +64,8 @@ func Create(
 			summary, err = Write(ctx, source, output, bytesPerSecond, progressOutput)
 			return err
 		})
-		isStoreFaulty := errors.Is(err, errCorruptCopy) || errors.Is(err, txn.ErrUnavailable)
+		isStoreFaulty := errors.Is(err, errCorruptCopy) || errors.Is(err, txn.ErrUnavailable) ||
+			errors.Is(err, txn.ErrSnapshotExpired)
 		if !isStoreFaulty || ctx.Err() != nil || attemptCount == maxBackupAttempts {
 			return summary, err
 		}
@@ -158,20 +160,38 @@ func Write(
 	if err != nil {
 		return Summary{}, err
 	}
+	snapshot, err := openSnapshot(ctx, source, clustercopy.Options{})
+	bytesPerSecond = chooseRate(bytesPerSecond, DefaultBytesPerSecond, snapshot)
+	if snapshot != nil {
+		defer snapshot.Close()
+		err = e.writeSnapshot(ctx, snapshot, status.State, bytesPerSecond, progressOutput)
+	} else if err == nil {
+		err = e.writeStream(ctx, source, status.State, bytesPerSecond, progressOutput)
+	}
+	if err != nil {
+		return Summary{}, fmt.Errorf("backup failed after %d bytes: %w", e.summary.ByteCount, err)
+	}
+	return e.summary, nil
+}
+
+// writeStream is writeSnapshot for a source that sends everything through one store.
+func (e *encoder) writeStream(
+	ctx context.Context, source Source, state *pb.State, bytesPerSecond int64, progressOutput io.Writer,
+) error {
 	limiter := newRateLimiter(bytesPerSecond)
 	var previousBytes int64
 	var advance func(int)
 	finish := func() {}
 	defer func() { finish() }()
-	err = source.Backup(ctx, func(dump *pb.Dump) error {
+	return source.Backup(ctx, func(dump *pb.Dump) error {
 		if advance == nil {
 			advance, finish = progress.Start(progressOutput, "backup", int64(dump.EstimatedBytes), progress.Bytes)
 		}
 		// Another restore time means that a restore began after the status was read.
-		if dump.Last && dump.RestoreTime != status.GetState().GetRestoreTime() {
+		if dump.Last && dump.RestoreTime != state.GetRestoreTime() {
 			return errRestoring
 		}
-		dump.ExpiryClockLag = status.GetState().GetCommitClock().GetLag()
+		dump.ExpiryClockLag = state.GetCommitClock().GetLag()
 		if err := e.writeChunk(dump); err != nil {
 			return err
 		}
@@ -181,10 +201,6 @@ func Write(
 		advance(byteCount)
 		return waitForBytes(ctx, limiter, byteCount)
 	})
-	if err != nil {
-		return Summary{}, fmt.Errorf("backup failed after %d bytes: %w", e.summary.ByteCount, err)
-	}
-	return e.summary, nil
 }
 
 // newRateLimiter returns a limiter for waitForBytes. A bytesPerSecond of zero means no limit.

@@ -18,7 +18,7 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// An object of an archive is objectPreamble and one zstd frame with a checksum. The frame has
+// An object of an archive is objectPreamble and zstd frames, each with a checksum. They have
 // records, each with a uvarint length. The first is the cluster ID and the name of the object.
 
 const (

@@ -43,7 +43,7 @@ type Source struct {
 	Fingerprint []byte
 	// Cells ascend. There is at least one.
 	Cells []Cell
-	// End is the exclusive end of the last cell.
+	// End is the exclusive end of the last cell. In a restore it may be empty, which means unbounded.
 	End []byte
 	// ReadCells passes the rows of the cells from first up to end to emit, in key order, and always the same ones. It
 	// may reuse a row after emit. A row without a version gets that of the load. It is safe for concurrent use.

@@ -268,14 +268,5 @@ func (s *Stager) callStore(
 	}
 	// A store whose disk hangs keeps sending keepalives.
 	watchdog.Reset(timing.TransferTimeout)
-	for {
-		reply, err := conn.ReceiveWithin(silenceTimeout)
-		if err = cmp.Or(err, reply.GetError()); err != nil {
-			return err
-		} else if reply.Type == wire.TypeReply && response != nil {
-			return conn.Parse(reply, response)
-		} else if reply.Type == wire.TypeReply {
-			return nil
-		}
-	}
+	return transport.ReceiveReply(conn, response, silenceTimeout)
 }

@@ -14,7 +14,6 @@ import (
 
 const (
 	maxArchiveParallelism = 64
-	defaultBaseMiBytes    = 128
 	// minArchivePeriod is the lowest --retention and --base-interval.
 	minArchivePeriod = time.Second
 )
@@ -84,19 +83,20 @@ func newArchiveCommand(app *application) *cobra.Command {
 	var config archive.Config
 	flags.DurationVar(&config.Retention, "retention", archive.DefaultRetention, "how far back a restore can go")
 	flags.DurationVar(&config.BaseInterval, "base-interval", archive.DefaultBaseInterval, "time between two bases")
-	flags.IntVar(&config.Parallelism, "parallelism", archive.DefaultParallelism, "ranges of a base to read at a time")
-	rateMiBytes := flags.Int64("max-rate", defaultBaseMiBytes, "limit for a base in MiB per second, or 0 for none")
-	command.RunE = func(command *cobra.Command, _ []string) error {
+	flags.IntVar(&config.Parallelism, "parallelism", 0, "ranges of a base to read at a time (default: 4 per store, up to 64)")
+	getRate := addMaxRateFlag(command, "32 for every three stores, and at least 128")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		config.BytesPerSecond, err = getRate()
 		switch {
 		case min(config.Retention, config.BaseInterval) < minArchivePeriod:
 			return newUsageError("--retention is %s and --base-interval is %s, minimum is %s",
 				config.Retention, config.BaseInterval, minArchivePeriod)
-		case config.Parallelism < 2 || config.Parallelism > maxArchiveParallelism:
+		case flags.Changed("parallelism") && (config.Parallelism < 2 || config.Parallelism > maxArchiveParallelism):
 			return newUsageError("--parallelism is %d, expected 2 to %d", config.Parallelism, maxArchiveParallelism)
-		case *rateMiBytes < 0 || *rateMiBytes > maxBackupRateMiBytes:
-			return newUsageError("--max-rate is %d, expected 0 to %d", *rateMiBytes, maxBackupRateMiBytes)
+		case err != nil:
+			return err
 		}
-		config.BytesPerSecond, config.Location = *rateMiBytes<<20, destination.location
+		config.Location = destination.location
 		objects, err := destination.openStore()
 		if err != nil {
 			return err

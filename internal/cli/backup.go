@@ -71,6 +71,19 @@ func (app *application) openStoreClient(ctx context.Context, name string, addres
 	return client.Open(ctx, client.Config{Endpoint: endpoint, Addresses: addresses})
 }
 
+// addMaxRateFlag returns a function that returns the flag's bytes per second, or else archive.AutomaticRate.
+func addMaxRateFlag(command *cobra.Command, defaultText string) (getRate func() (int64, error)) {
+	rateMiBytes := command.Flags().Int64("max-rate", 0, "limit for reading all keys in MiB per second, or 0 for none (default: "+defaultText+")")
+	return func() (int64, error) {
+		if !command.Flags().Changed("max-rate") {
+			return archive.AutomaticRate, nil
+		} else if *rateMiBytes < 0 || *rateMiBytes > maxBackupRateMiBytes {
+			return 0, newUsageError("--max-rate is %d, expected 0 to %d", *rateMiBytes, maxBackupRateMiBytes)
+		}
+		return *rateMiBytes << 20, nil
+	}
+}
+
 func newBackupCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup --output FILE",
@@ -82,14 +95,14 @@ The file appears under its name only when it is complete.`,
 	}
 	storeFlags := app.addStoreClientFlags(command)
 	path := command.Flags().StringP("output", "o", "", "file to write, or - for standard output")
-	rateMiBytes := command.Flags().Int64("max-rate", archive.DefaultBytesPerSecond>>20,
-		"limit in MiB per second, or 0 for none")
+	getRate := addMaxRateFlag(command, "32 for every three stores")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *path == "" {
 			return newUsageError("--output is required")
 		}
-		if *rateMiBytes < 0 || *rateMiBytes > maxBackupRateMiBytes {
-			return newUsageError("--max-rate is %d, expected 0 to %d", *rateMiBytes, maxBackupRateMiBytes)
+		bytesPerSecond, err := getRate()
+		if err != nil {
+			return err
 		}
 		source, err := storeFlags.openClient(command)
 		if err != nil {
@@ -100,10 +113,10 @@ The file appears under its name only when it is complete.`,
 		report := command.OutOrStdout()
 		if *path == "-" {
 			report = command.ErrOrStderr()
-			summary, err = archive.Write(command.Context(), source, command.OutOrStdout(), *rateMiBytes<<20,
+			summary, err = archive.Write(command.Context(), source, command.OutOrStdout(), bytesPerSecond,
 				command.ErrOrStderr())
 		} else {
-			summary, err = archive.Create(command.Context(), source, *path, *rateMiBytes<<20, command.ErrOrStderr())
+			summary, err = archive.Create(command.Context(), source, *path, bytesPerSecond, command.ErrOrStderr())
 		}
 		if err != nil {
 			return err

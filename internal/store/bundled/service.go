@@ -47,6 +47,10 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 			err = b.shards.ServeUsage(conn, frame)
 		case transport.TypeSnapshot:
 			err = b.shards.ServeSnapshot(conn, frame)
+		case transport.TypePin:
+			err = b.shards.ServePin(conn, frame)
+		case transport.TypePinnedPage:
+			err = b.shards.ServePinnedPage(conn, frame)
 		case transport.TypeRun:
 			err = b.shards.ServeRun(conn, frame)
 		case transport.TypeStaging:

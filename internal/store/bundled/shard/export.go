@@ -23,9 +23,9 @@ const (
 	coresPerPageRead = 8
 )
 
-func newPageReadLimit() *semaphore.Weighted {
-	return semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/coresPerPageRead, 1)))
-}
+func getPageReadCount() int { return max(runtime.GOMAXPROCS(0)/coresPerPageRead, 1) }
+
+func newPageReadLimit() *semaphore.Weighted { return semaphore.NewWeighted(int64(getPageReadCount())) }
 
 // ServeExport sends the rows and outcomes of one extent.
 func (m *Manager) ServeExport(conn *wire.Conn, frame wire.Frame) error {

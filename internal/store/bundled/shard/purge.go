@@ -37,6 +37,7 @@ func (p *Purge) Advance(ctx context.Context, releasedSequence uint64) error {
 	if p.purged == d {
 		return nil
 	}
+	d.pins.releaseResumablePins(p.erasure.Sequence)
 	// The snapshots in memory come first, because a pin can be created from any of them.
 	if err := d.engine.CheckHistoryAfter(p.erasure.Sequence); err != nil {
 		return err

@@ -37,8 +37,10 @@ var (
 
 // pin is this process's part of one long snapshot.
 type pin struct {
-	copies *copySet
-	loss   *clusterpb.Loss
+	purpose  pinPurpose
+	sequence uint64
+	copies   *copySet
+	loss     *clusterpb.Loss
 	// The pin ends once the disk has less than minFreeBytes.
 	minFreeBytes int64
 	// renewalTime is guarded by pinSet.mutex.
@@ -52,6 +54,11 @@ type pin struct {
 // findExpiryCause returns why p must end, or "".
 func (p *pin) findExpiryCause(now time.Time, freeBytes int64) string {
 	switch {
+	case p.purpose != pinForReads && now.Sub(p.renewalTime) > CopyIdleTimeout:
+		return "its copy has stopped"
+	case p.purpose != pinForReads:
+		// A full disk must not prevent a backup, and a large one may take days.
+		return ""
 	case now.Sub(p.renewalTime) > txn.SnapshotIdleTimeout+SnapshotRenewalInterval:
 		return "it is not being read"
 	case now.Sub(p.creationTime) > txn.MaxSnapshotLifetime:
@@ -90,6 +97,16 @@ func (s *pinSet) getPin(id uint64) *pin {
 	return p
 }
 
+// countPins requires s.mutex.
+func (s *pinSet) countPins(purpose pinPurpose) (count int) {
+	for _, p := range s.byID {
+		if p.purpose == purpose {
+			count++
+		}
+	}
+	return count
+}
+
 func (s *pinSet) listPins() []*pin {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -107,7 +124,7 @@ func (s *pinSet) expirePins(now time.Time, freeBytes int64) {
 		if cause := p.findExpiryCause(now, freeBytes); cause != "" && !isReleased {
 			slog.Warn("dropping a long snapshot", "cause", cause, "age", now.Sub(p.creationTime))
 			p.release()
-		} else if isReleased && now.Sub(p.creationTime) >= pinInterval {
+		} else if isReleased && (p.purpose != pinForReads || now.Sub(p.creationTime) >= pinInterval) {
 			delete(s.byID, id)
 		}
 	}
@@ -130,7 +147,7 @@ func (d *Store) runPinExpiry() {
 }
 
 // createPin pins the state after the batch with sequence, and returns the extents that it has.
-func (d *Store) createPin(id, sequence uint64) (topology.ExtentSet, error) {
+func (d *Store) createPin(id, sequence uint64, purpose pinPurpose) (topology.ExtentSet, error) {
 	if err := d.awaitApplied(d.ctx, sequence, timing.AttemptTimeout); err != nil {
 		return nil, err
 	}
@@ -142,9 +159,9 @@ func (d *Store) createPin(id, sequence uint64) (topology.ExtentSet, error) {
 		return nil, errNotHeld
 	case sequence < d.completeSequence.Load():
 		return nil, ErrRestoring
-	case d.config.Directory.IsFull():
+	case d.config.Directory.IsFull() && purpose == pinForReads:
 		return nil, txn.ErrDiskFull.Withf("store disk is too full for a long snapshot")
-	case len(d.pins.byID) >= txn.MaxSnapshots:
+	case d.pins.countPins(purpose) >= txn.MaxSnapshots:
 		return nil, txn.ErrOverloaded.Withf("%d long snapshots are open or were created within %s, which is the limit",
 			txn.MaxSnapshots, pinInterval)
 	}
@@ -157,13 +174,15 @@ func (d *Store) createPin(id, sequence uint64) (topology.ExtentSet, error) {
 		export.Close()
 		return nil, errNotHeld
 	}
-	export.ReleaseOutcomes()
+	if purpose == pinForReads {
+		export.ReleaseOutcomes()
+	}
 	extents, now := joinExtents(copies.served, sequence), time.Now()
 	if d.pins.byID == nil {
 		d.pins.byID = map[uint64]*pin{}
 	}
 	d.pins.byID[id] = &pin{
-		copies: newCopySet(extents), loss: loss, export: export,
+		purpose: purpose, sequence: sequence, copies: newCopySet(extents), loss: loss, export: export,
 		minFreeBytes: d.config.Directory.GetFreeBytes() / 2, creationTime: now, renewalTime: now,
 	}
 	openSnapshots.Inc()
@@ -215,7 +234,7 @@ func (m *Manager) ServeSnapshot(conn *wire.Conn, frame wire.Frame) (err error) {
 		return errNotHeld
 	}
 	if p := data.pins.getPin(request.Id); request.Kind == pb.SnapshotRequest_KIND_CREATE {
-		reply.Extents, err = data.createPin(request.Id, request.Sequence)
+		reply.Extents, err = data.createPin(request.Id, request.Sequence, pinForReads)
 	} else if request.Kind == pb.SnapshotRequest_KIND_RELEASE && p != nil {
 		p.release()
 	} else if p != nil {

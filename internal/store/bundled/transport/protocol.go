@@ -32,6 +32,8 @@ const (
 	TypeStaging     // StagingRequest, StagingReport. It needs cluster version 6.
 	TypeSpread      // SpreadRequest, Topology with only its version. It needs cluster version 6.
 	TypeBlock       // ProposeRequest, no reply. It needs cluster version 6.
+	TypePin         // PinRequest, PinReport. It needs cluster version 6.
+	TypePinnedPage  // PinnedPageRequest, PinnedPage. It needs cluster version 6.
 )
 
 // IsRetryable reports whether err, which may be nil, has the code txn.CodeUnavailable.

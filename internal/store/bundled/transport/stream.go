@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -20,6 +21,21 @@ func Dial(ctx context.Context, endpoint *wire.Endpoint, address string, timeout 
 		return endpoint.Dial(ctx, address, RelayServiceName)
 	}
 	return endpoint.Dial(ctx, address, ServiceName)
+}
+
+// ReceiveReply skips the keepalives on conn, which has one call, and parses its reply into response unless that is nil. It
+// fails if the peer is silent for timeout.
+func ReceiveReply(conn *wire.Conn, response wire.Unmarshaler, timeout time.Duration) error {
+	for {
+		reply, err := conn.ReceiveWithin(timeout)
+		if err = cmp.Or(err, reply.GetError()); err != nil {
+			return err
+		} else if reply.Type == wire.TypeReply && response != nil {
+			return conn.Parse(reply, response)
+		} else if reply.Type == wire.TypeReply {
+			return nil
+		}
+	}
 }
 
 // Stream is a dedicated connection on which a peer answers one request with many frames.
