@@ -21,13 +21,13 @@ import (
 )
 
 // startArchiver runs `seqkv archive` until the returned function kills it or the test ends.
-func startArchiver(t *testing.T, source *harness.Cluster, directory, baseInterval string) (kill func()) {
+func startArchiver(t *testing.T, source *harness.Cluster, directory, baseInterval string, flags ...string) (kill func()) {
 	logFile, err := os.CreateTemp(filepath.Join(source.GetDirectory(), "logs"), "archiver-*.log")
 	require.NoError(t, err)
 	defer logFile.Close()
 	command := exec.CommandContext(t.Context(), getBinary(t), "archive", "--to", directory,
 		"--stores", strings.Join(source.StoreAddresses, ","), "--base-interval", baseInterval)
-	command.Stderr = logFile
+	command.Args, command.Stderr = append(command.Args, flags...), logFile
 	require.NoError(t, command.Start())
 	kill = func() {
 		_ = command.Process.Kill()

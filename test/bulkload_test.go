@@ -97,6 +97,28 @@ func TestBulkLoadSurvivesCrashes(t *testing.T) {
 	requireAllPlayers(t, cluster)
 }
 
+// TestForcedRecoveryDuringBulkLoad loses the majority of the log between two parts.
+func TestForcedRecoveryDuringBulkLoad(t *testing.T) {
+	t.Parallel()
+	for _, variant := range []string{"log has the load", "log lacks the load"} {
+		t.Run(variant, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, harness.Options{Options: dedicatedLogOptions})
+			replicas := cluster.Stores[:3]
+			if variant == "log lacks the load" {
+				replicas[2].Kill()
+			}
+			loadPlayers(t, cluster, "--part", "1/2")
+			loseMajority(t, replicas)
+			require.NoError(t, runPrintedRecovery(t, cluster, replicas[2]))
+			require.NoError(t, cluster.WaitForRecovery(t.Context()))
+			require.Zero(t, sumPlayers(t, cluster).RowCount, "half of a load is visible")
+			loadPlayers(t, cluster)
+			requireAllPlayers(t, cluster)
+		})
+	}
+}
+
 // TestRestoreOfBulkLoad also shows that an archive recovers from a load.
 func TestRestoreOfBulkLoad(t *testing.T) {
 	t.Parallel()

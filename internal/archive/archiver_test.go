@@ -78,7 +78,7 @@ func replayState(t *testing.T, objects objectstore.Store, point RestorePoint, fo
 	plan, err := PlanRestore(t.Context(), objects, point, io.Discard)
 	require.NoError(t, err)
 	actual := state{}
-	require.NoError(t, plan.replay(t.Context(), foldBytes, false, io.Discard, func(dump *pb.Dump) error {
+	require.NoError(t, plan.replay(t.Context(), foldBytes, io.Discard, func(dump *pb.Dump) error {
 		for _, deletion := range dump.Deletions {
 			delete(actual, string(deletion.Key))
 			actual.deleteRange(deletion.Key, deletion.End)

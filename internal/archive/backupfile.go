@@ -93,13 +93,15 @@ func (f *checkedFrame) checkPayload(input io.ReaderAt, offset int64, payload []b
 	return nil
 }
 
-// Restore is the function Restore, but lets the rows bypass the log if target is not nil.
+// Restore is the function Restore, but lets the rows bypass the log if target is not nil. For a part other than
+// the first, it returns zero once that is stored.
 func (f *BackupFile) Restore(ctx context.Context, log store.Log, target *BulkTarget, progressOutput io.Writer) (uint64, error) {
-	source := newBulkSource(f.sections, target)
-	if source == nil {
+	bulk, err := newBulkRestore(f.sections, 0, target, progressOutput)
+	if err != nil {
+		return 0, err
+	} else if bulk == nil {
 		return Restore(ctx, log, io.NewSectionReader(f.input, 0, f.input.Size()), f.Summary, progressOutput)
 	}
-	return runRestore(ctx, log, f.Summary, func(r *restorer) error {
-		return r.addInBulk(f.sections, source, target, progressOutput)
-	})
+	bulk.setFingerprint(f.Summary)
+	return bulk.run(ctx, log, f.Summary, func(context.Context, func(*pb.Dump) error) error { return nil })
 }

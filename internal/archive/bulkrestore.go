@@ -3,121 +3,219 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/seqkv/seqkv/internal/bulkload"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/progress"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// The rows of a backup or a base go straight to the copies of shards, as a bulk load whose steps are batches of the
-// restore. Outcomes and the changes after a base go through the log.
+// The rows of a backup or an archive go straight to the copies of shards, as a bulk load of all keys whose steps are
+// batches of the restore. Only the outcomes go through the log. The process of the first part writes all batches, and those
+// of the other parts only send their rows.
 
 // BulkTarget is a cluster that takes bulk loads.
 type BulkTarget struct {
-	Endpoint       *wire.Endpoint
+	Cluster        *client.Client
 	StoreAddresses []string
-	// MinBytes is the size below which rows go through the log.
+	// MinBytes is the size below which rows go through the log, unless there are several parts.
 	MinBytes int64
+	Part     bulkload.Part
+	// TemporaryFiles, if set, replaces the directory for temporary files.
+	TemporaryFiles vfs.FS
 }
 
-// section is a frame of a backup or a part of a base, which has been checked and can be read again by itself.
+// section is a frame of a backup or a part of a base, which can be read by itself.
 type section struct {
-	firstKey, lastKey []byte
-	rowBytes          int64
-	isUnsorted        bool
-	hasOutcomes       bool
-	maxExpireTime     int64
-	load              func(context.Context) ([]*pb.Dump, error)
+	partSummary
+	isUnsorted bool
+	load       func(context.Context) ([]*pb.Dump, error)
 }
 
 // newSection describes pages, and does not retain them.
 func newSection(pages []*pb.Dump, load func(context.Context) ([]*pb.Dump, error)) *section {
 	s := &section{load: load}
 	for _, page := range pages {
-		s.hasOutcomes = s.hasOutcomes || len(page.Outcomes) > 0
+		s.HasOutcomes = s.HasOutcomes || len(page.Outcomes) > 0
 		for _, row := range page.Rows {
-			if s.firstKey == nil {
-				s.firstKey = bytes.Clone(row.Key)
+			if s.FirstKey == nil {
+				s.FirstKey = bytes.Clone(row.Key)
 			}
-			s.isUnsorted = s.isUnsorted || bytes.Compare(row.Key, s.lastKey) <= 0
-			s.lastKey, s.rowBytes = row.Key, s.rowBytes+int64(len(row.Key)+len(row.Value))
-			s.maxExpireTime = max(s.maxExpireTime, row.ExpireTime)
+			s.isUnsorted = s.isUnsorted || bytes.Compare(row.Key, s.LastKey) <= 0
+			s.LastKey, s.RowBytes = row.Key, s.RowBytes+int64(len(row.Key)+len(row.Value))
+			s.MaxExpireTime = max(s.MaxExpireTime, row.ExpireTime)
 		}
 	}
-	s.lastKey = bytes.Clone(s.lastKey)
+	s.LastKey = bytes.Clone(s.LastKey)
 	return s
 }
 
-// newBulkSource returns the rows of sections, or nil if those overlap, or if target is nil or does not want so few.
-func newBulkSource(sections []*section, target *BulkTarget) *bulkload.Source {
-	sections = slices.DeleteFunc(slices.Clone(sections), func(s *section) bool { return s.rowBytes == 0 })
-	slices.SortFunc(sections, func(a, b *section) int { return bytes.Compare(a.firstKey, b.firstKey) })
-	source := &bulkload.Source{}
-	var lastKey []byte
-	var byteCount int64
-	for _, s := range sections {
-		if s.isUnsorted || bytes.Compare(s.firstKey, lastKey) <= 0 {
-			return nil
+func (s *section) getRange() txn.Range {
+	return txn.Range{Start: s.FirstKey, End: slices.Concat(s.LastKey, []byte{0})}
+}
+
+// sortSections returns those of sections that have rows, by their first keys.
+func sortSections(sections []*section) []*section {
+	sections = slices.DeleteFunc(slices.Clone(sections), func(s *section) bool { return s.RowBytes == 0 })
+	slices.SortFunc(sections, func(a, b *section) int { return bytes.Compare(a.FirstKey, b.FirstKey) })
+	return sections
+}
+
+// readSections passes the rows of keyRange in sorted, a result of sortSections, to emit.
+func readSections(ctx context.Context, sorted []*section, keyRange txn.Range, emit func(*pb.Row) error) error {
+	first := sort.Search(len(sorted), func(index int) bool { return bytes.Compare(sorted[index].LastKey, keyRange.Start) >= 0 })
+	for _, s := range sorted[first:] {
+		if !keyRange.Overlaps(s.getRange()) {
+			break
 		}
-		lastKey, byteCount = s.lastKey, byteCount+s.rowBytes
-		source.Cells = append(source.Cells, bulkload.Cell{Start: s.firstKey, ByteCount: s.rowBytes})
-	}
-	if target == nil || byteCount < max(target.MinBytes, 1) {
-		return nil
-	}
-	source.End = slices.Concat(lastKey, []byte{0})
-	source.ReadCells = func(ctx context.Context, first, end int, emit func(*pb.Row) error) error {
-		for _, s := range sections[first:end] {
-			pages, err := s.load(ctx)
-			if err != nil {
-				return err
-			}
-			for _, page := range pages {
-				for _, row := range page.Rows {
-					if err := emit(row); err != nil {
-						return err
-					}
+		pages, err := s.load(ctx)
+		if err != nil {
+			return err
+		}
+		isContained := keyRange.Contains(s.FirstKey) && keyRange.Contains(s.LastKey)
+		for _, page := range pages {
+			for _, row := range page.Rows {
+				if !isContained && !keyRange.Contains(row.Key) {
+					continue
+				} else if err := emit(row); err != nil {
+					return err
 				}
 			}
 		}
-		return nil
+	}
+	return nil
+}
+
+// newBaseSource returns a source of all keys with the rows of sorted, a result of sortSections.
+func newBaseSource(sorted []*section) *bulkload.Source {
+	source := &bulkload.Source{Cells: make([]bulkload.Cell, max(len(sorted), 1))}
+	for index, s := range sorted {
+		source.Cells[index] = bulkload.Cell{Start: s.FirstKey, ByteCount: s.RowBytes}
+	}
+	source.Cells[0].Start = nil
+	source.ReadCells = func(ctx context.Context, first, end int, emit func(*pb.Row) error) error {
+		return readSections(ctx, sorted, source.GetCellRange(first, end), emit)
 	}
 	return source
 }
 
-// addInBulk adds the rows of sections, which source has, and then their outcomes. It must be the first addition.
-func (r *restorer) addInBulk(
-	sections []*section, source *bulkload.Source, target *BulkTarget, progressOutput io.Writer,
-) error {
-	stager := bulkload.NewStager(target.Endpoint, target.StoreAddresses, source,
-		bulkload.Options{Progress: progressOutput, Description: "restore"})
-	for _, s := range sections {
-		r.maxExpireTime = max(r.maxExpireTime, s.maxExpireTime)
+// bulkRestore is one part of a restore whose rows bypass the log.
+type bulkRestore struct {
+	target *BulkTarget
+	// sorted has those of sections that have rows.
+	sections, sorted []*section
+	// source has the rows of at least keys. layout is the one by which the cluster is divided into shards.
+	source, layout *bulkload.Source
+	keys           txn.RangeSet
+	maxExpireTime  int64
+	progressOutput io.Writer
+}
+
+// newBulkRestore returns nil if the rows must go through the log: because target is nil or does not want so few, or
+// because sections overlap. logBytes is the size of the changes after them.
+func newBulkRestore(sections []*section, logBytes int64, target *BulkTarget, progressOutput io.Writer) (*bulkRestore, error) {
+	if target == nil {
+		return nil, nil
 	}
-	if err := r.enterBulkPhase(source.GetRange(), pb.BulkLoad_PHASE_RESERVED); err != nil {
-		return err
-	} else if err := stager.SpreadRange(r.ctx); err != nil {
-		return err
-	} else if err := r.enterBulkPhase(source.GetRange(), pb.BulkLoad_PHASE_STAGING); err != nil {
-		return err
-	} else if err := stager.StageRows(r.ctx, r.state.BulkLoad, func() error { return nil }); err != nil {
-		return err
-	} else if err := r.enterBulkPhase(source.GetRange(), pb.BulkLoad_PHASE_ACTIVE); err != nil {
-		return err
+	b := &bulkRestore{target: target, sections: sections, sorted: sortSections(sections), progressOutput: progressOutput}
+	var lastKey []byte
+	byteCount, isSorted := logBytes, true
+	for _, s := range b.sorted {
+		isSorted = isSorted && !s.isUnsorted && bytes.Compare(s.FirstKey, lastKey) > 0
+		lastKey, byteCount, b.maxExpireTime = s.LastKey, byteCount+s.RowBytes, max(b.maxExpireTime, s.MaxExpireTime)
 	}
-	sections = slices.DeleteFunc(slices.Clone(sections), func(s *section) bool { return !s.hasOutcomes })
-	advance, finish := progress.Start(progressOutput, "restore outcomes", int64(len(sections)), "chunks")
+	if !isSorted && target.Part.Count > 1 {
+		return nil, errors.New("the rows are not in key order, so they cannot be restored in parts")
+	} else if !isSorted || (byteCount < max(target.MinBytes, 1) && target.Part.Count <= 1) {
+		return nil, nil
+	}
+	b.source = newBaseSource(b.sorted)
+	b.layout, b.keys = b.source, b.source.GetPartRanges(target.Part)
+	return b, nil
+}
+
+// addOverlay applies changes, which has those of b.keys, to the rows.
+func (b *bulkRestore) addOverlay(changes *overlay) error {
+	cells, err := changes.divideCells(b.source.Cells)
+	merged := &bulkload.Source{Cells: cells}
+	merged.ReadCells = func(ctx context.Context, first, end int, emit func(*pb.Row) error) error {
+		keyRange := merged.GetCellRange(first, end)
+		return changes.mergeRows(keyRange, func(emit func(*pb.Row) error) error {
+			return readSections(ctx, b.sorted, keyRange, emit)
+		}, emit)
+	}
+	if b.source, b.maxExpireTime = merged, max(b.maxExpireTime, changes.maxExpireTime); b.target.Part.Count <= 1 {
+		b.layout = merged
+	}
+	return err
+}
+
+// setFingerprint lets only the parts with the same identity join the restore.
+func (b *bulkRestore) setFingerprint(identity ...any) {
+	hash := xxh3.HashString128(fmt.Sprintln(identity...)).Bytes()
+	b.source.Fingerprint = hash[:]
+}
+
+// emitFunc passes chunks to emit.
+type emitFunc func(ctx context.Context, emit func(*pb.Dump) error) error
+
+// run is runRestore for the first part, and otherwise returns zero. emitLaterOutcomes has those after the sections.
+func (b *bulkRestore) run(ctx context.Context, log store.Log, summary Summary, emitLaterOutcomes emitFunc) (uint64, error) {
+	newStager := func(source *bulkload.Source) *bulkload.Stager {
+		return bulkload.NewStager(b.target.Cluster.GetEndpoint(), b.target.StoreAddresses, source,
+			bulkload.Options{Progress: b.progressOutput, Description: "restore"})
+	}
+	stager := newStager(b.source)
+	if b.target.Part.Index > 0 {
+		return 0, stager.JoinRestore(ctx, b.target.Cluster, b.keys)
+	}
+	return runRestore(ctx, log, summary, func(r *restorer) error {
+		r.maxExpireTime = b.maxExpireTime
+		if err := r.enterBulkPhase(b.source, pb.BulkLoad_PHASE_RESERVED); err != nil {
+			return err
+		} else if err := newStager(b.layout).SpreadRange(ctx); err != nil {
+			return err
+		} else if err := r.enterBulkPhase(b.source, pb.BulkLoad_PHASE_STAGING); err != nil {
+			return err
+		}
+		load := r.state.BulkLoad.CloneVT()
+		group, groupContext := errgroup.WithContext(ctx)
+		group.Go(func() error { return stager.StageRanges(groupContext, load, b.keys, func() error { return nil }) })
+		group.Go(func() error {
+			if err := b.emitOutcomes(groupContext, r.addChunk); err != nil {
+				return err
+			}
+			return emitLaterOutcomes(groupContext, r.addChunk)
+		})
+		if err := group.Wait(); err != nil {
+			return err
+		} else if err := stager.WaitForAllParts(ctx, load, b.keys); err != nil {
+			return err
+		}
+		return r.enterBulkPhase(b.source, pb.BulkLoad_PHASE_ACTIVE)
+	})
+}
+
+func (b *bulkRestore) emitOutcomes(ctx context.Context, emit func(*pb.Dump) error) error {
+	sections := slices.DeleteFunc(slices.Clone(b.sections), func(s *section) bool { return !s.HasOutcomes })
+	advance, finish := progress.Start(b.progressOutput, "restore outcomes", int64(len(sections)), "chunks")
 	defer finish()
 	load := func(ctx context.Context, s *section) ([]*pb.Dump, error) { return s.load(ctx) }
-	return visitInOrder(r.ctx, sections, load, func(_ *section, pages []*pb.Dump) error {
+	return visitInOrder(ctx, sections, load, func(_ *section, pages []*pb.Dump) error {
 		advance(1)
 		for _, page := range pages {
-			if err := r.addChunk(&pb.Dump{Outcomes: page.Outcomes}); err != nil {
+			if err := emit(&pb.Dump{Outcomes: page.Outcomes}); err != nil {
 				return err
 			}
 		}
@@ -125,9 +223,15 @@ func (r *restorer) addInBulk(
 	})
 }
 
-// enterBulkPhase commits the step of the restore's load of keyRange.
-func (r *restorer) enterBulkPhase(keyRange txn.Range, phase pb.BulkLoad_Phase) error {
-	requested := &pb.BulkLoad{Number: 1, Start: keyRange.Start, End: keyRange.End, RequestedPhase: phase}
+// enterBulkPhase commits the step of the restore's load of source.
+func (r *restorer) enterBulkPhase(source *bulkload.Source, phase pb.BulkLoad_Phase) error {
+	// A step is a batch without outcomes.
+	if r.nextBytes > 0 {
+		if err := r.sendBatch(); err != nil {
+			return err
+		}
+	}
+	requested := &pb.BulkLoad{Number: 1, Fingerprint: source.Fingerprint, RequestedPhase: phase}
 	r.step = store.PlanBulkStep(r.state.BulkLoad, requested, r.state.Sequence+1, r.baseVersion)
 	defer func() { r.step = nil }()
 	if err := r.sendBatch(); err != nil {

@@ -48,6 +48,8 @@ type foldPart struct {
 	// ranges has every range delete, whatever its keys.
 	ranges     []*pb.Deletion
 	rangeBytes int
+	// maxExpireTime covers the changes that this part has decoded, also those of other keys.
+	maxExpireTime int64
 	// routed has, for each part, the changes that this one has decoded last.
 	routed [foldPartCount][]routedChange
 }
@@ -76,10 +78,10 @@ func (f *fold) runParts(task func(index int, part *foldPart)) {
 }
 
 // addEvents adds the encoded events, which are valid, through maxVersion. Each part decodes a run of
-// them, and then takes its keys from all runs.
-func (f *fold) addEvents(events [][]byte, maxVersion uint64) {
+// them, and then takes its keys from all runs. Puts and deletes outside keyRange are omitted.
+func (f *fold) addEvents(events [][]byte, maxVersion uint64, keyRange txn.Range) {
 	f.runParts(func(index int, part *foldPart) {
-		part.routeEvents(events[index*len(events)/foldPartCount:(index+1)*len(events)/foldPartCount], maxVersion)
+		part.routeEvents(events[index*len(events)/foldPartCount:(index+1)*len(events)/foldPartCount], maxVersion, keyRange)
 	})
 	f.runParts(func(partIndex int, part *foldPart) {
 		for source := range f {
@@ -98,7 +100,7 @@ func (f *fold) addEvents(events [][]byte, maxVersion uint64) {
 }
 
 // routeEvents sets p.routed to the changes of events through maxVersion.
-func (p *foldPart) routeEvents(events [][]byte, maxVersion uint64) {
+func (p *foldPart) routeEvents(events [][]byte, maxVersion uint64, keyRange txn.Range) {
 	for index := range p.routed {
 		p.routed[index] = p.routed[index][:0]
 	}
@@ -109,6 +111,10 @@ func (p *foldPart) routeEvents(events [][]byte, maxVersion uint64) {
 			return
 		}
 		for _, change := range event.Changes {
+			p.maxExpireTime = max(p.maxExpireTime, change.ExpireTime)
+			if change.Kind != txn.MutationDeleteRange && !keyRange.Contains(change.Key) {
+				continue
+			}
 			routed := routedChange{Change: change, hash: xxh3.Hash(change.Key), version: event.Version}
 			targets := p.routed[routed.hash%foldPartCount:][:1]
 			if change.Kind == txn.MutationDeleteRange {
@@ -192,13 +198,20 @@ func (f *fold) mergeRows(rows []*pb.Row) []*pb.Row {
 	})
 }
 
-// flush emits the deletions, and then the rows of each part in key order. f is unusable afterwards.
-func (f *fold) flush(emit func(*pb.Dump) error) error {
+// sortWrites sorts the writes of each part that mergeRows has not applied, and applies the range deletes to them. No event
+// can be added afterwards.
+func (f *fold) sortWrites() {
 	f.runParts(func(_ int, p *foldPart) {
+		p.indexes = nil
 		p.writes = slices.DeleteFunc(p.writes, func(write foldedWrite) bool { return write.isMerged })
 		slices.SortFunc(p.writes, func(a, b foldedWrite) int { return bytes.Compare(p.getKey(&a), p.getKey(&b)) })
 		p.applyRanges()
 	})
+}
+
+// flush emits the deletions, and then the rows of each part in key order. f is unusable afterwards.
+func (f *fold) flush(emit func(*pb.Dump) error) error {
+	f.sortWrites()
 	if err := emit(&pb.Dump{Deletions: f[0].ranges}); err != nil {
 		return err
 	}

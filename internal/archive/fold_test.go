@@ -42,7 +42,7 @@ func TestMergeIntoBaseWritesEachKeyOnce(t *testing.T) {
 			return nil
 		}
 		writes := &fold{}
-		writes.addEvents([][]byte{txn.AppendEvent(nil, &txn.Event{Version: 2, Changes: test.changes})}, 2)
+		writes.addEvents([][]byte{txn.AppendEvent(nil, &txn.Event{Version: 2, Changes: test.changes})}, 2, txn.Range{})
 		require.NoError(t, emit(&pb.Dump{Rows: writes.mergeRows([]*pb.Row{
 			{Key: []byte("changed"), Version: 1}, {Key: []byte("deleted"), Version: 1},
 			{Key: []byte("kept"), Version: 1},

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -25,8 +26,8 @@ const (
 	objectPreamble = "seqkvarc\x01"
 	// maxObjectBytes limits the uncompressed size of an object that is read.
 	maxObjectBytes = 1 << 30
-	// prefetchCount is the number of objects that are fetched and decoded at a time.
-	prefetchCount = 6
+	// One object for each core is fetched and decoded at a time, within these limits.
+	minPrefetchCount, maxPrefetchCount = 6, 24
 	// maxReadAttempts limits the reads of an object that fails its checksum. A response without a length
 	// can be truncated without an error.
 	maxReadAttempts = 3
@@ -40,10 +41,14 @@ var (
 	})
 	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
 		decompressor, _ := zstd.NewReader(nil,
-			zstd.WithDecoderMaxMemory(maxObjectBytes), zstd.WithDecoderConcurrency(prefetchCount))
+			zstd.WithDecoderMaxMemory(maxObjectBytes), zstd.WithDecoderConcurrency(getPrefetchCount()))
 		return decompressor
 	})
 )
+
+func getPrefetchCount() int {
+	return min(max(runtime.GOMAXPROCS(0), minPrefetchCount), maxPrefetchCount)
+}
 
 // repository reads and writes the objects of one cluster.
 type repository struct {
@@ -155,7 +160,7 @@ func (r *repository) getJSON(ctx context.Context, name string, value any) error 
 	return r.getRecords(ctx, name, func(record []byte) error { return json.Unmarshal(record, value) })
 }
 
-// visitInOrder loads prefetchCount of keys at a time, and passes the results to visit in order.
+// visitInOrder loads getPrefetchCount of keys at a time, and passes the results to visit in order.
 func visitInOrder[Key, Value any](
 	ctx context.Context, keys []Key, load func(context.Context, Key) (Value, error), visit func(Key, Value) error,
 ) error {
@@ -167,7 +172,7 @@ func visitInOrder[Key, Value any](
 	defer cancel()
 	var pending []chan result
 	for index, key := range keys {
-		for len(pending) < min(prefetchCount, len(keys)-index) {
+		for len(pending) < min(getPrefetchCount(), len(keys)-index) {
 			next, loaded := keys[index+len(pending)], make(chan result, 1)
 			pending = append(pending, loaded)
 			go func() {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
+	"github.com/seqkv/seqkv/internal/bulkload"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/progress"
 )
@@ -35,7 +36,11 @@ type Plan struct {
 	// sections are the parts of base.
 	sections []*section
 	segments []segment
-	catalog  *catalog
+	// logBytes is the size of the changes after base.
+	logBytes int64
+	// part selects the sections that have been checked.
+	part    bulkload.Part
+	catalog *catalog
 	// horizon is the time before which IDs had expired at Target.
 	horizon int64
 	// expiryClockLag is that at Target.
@@ -46,6 +51,13 @@ type Plan struct {
 // If none will do, the error names the last version that the archive can restore.
 func PlanRestore(
 	ctx context.Context, objects objectstore.Store, point RestorePoint, progressOutput io.Writer,
+) (*Plan, error) {
+	return PlanRestoreOfPart(ctx, objects, point, bulkload.Part{}, progressOutput)
+}
+
+// PlanRestoreOfPart is PlanRestore for a Plan.Bulk with part. It skips the objects of the base that only other parts need.
+func PlanRestoreOfPart(
+	ctx context.Context, objects objectstore.Store, point RestorePoint, part bulkload.Part, progressOutput io.Writer,
 ) (*Plan, error) {
 	r, err := openRepository(ctx, mediaCheckingStore{objects})
 	if err != nil {
@@ -63,7 +75,7 @@ func PlanRestore(
 			first = &base.End
 			continue
 		}
-		plan := &Plan{ClusterID: r.clusterID, repository: r, base: base, catalog: c}
+		plan := &Plan{ClusterID: r.clusterID, repository: r, base: base, catalog: c, part: part}
 		if _, end := c.findChain(base.Start); last != nil && end.Version <= last.Version {
 			continue
 		}
@@ -94,24 +106,52 @@ func PlanRestore(
 	}
 }
 
+// selectParts sets p.sections, and returns the indexes of those that p.part needs. They are described only once they
+// are checked, unless the base has summaries.
+func (p *Plan) selectParts() (indexes []int) {
+	hasSummaries := len(p.base.Summaries) == len(p.base.Parts) && p.part.Count > 1
+	for index, name := range p.base.Parts {
+		s := &section{load: func(ctx context.Context) ([]*pb.Dump, error) { return p.loadPart(ctx, name) }}
+		if p.sections = append(p.sections, s); hasSummaries {
+			s.partSummary = p.base.Summaries[index]
+		}
+	}
+	keys := newBaseSource(sortSections(p.sections)).GetPartRanges(p.part)
+	for index, s := range p.sections {
+		if !hasSummaries || (s.HasOutcomes && p.part.Index == 0) || (s.RowBytes > 0 && keys.Overlaps(s.getRange())) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// checkPart reads the part of the base with index.
+func (p *Plan) checkPart(ctx context.Context, index int, point RestorePoint) (*section, error) {
+	pages, err := p.repository.loadPart(ctx, p.base.Parts[index])
+	for _, page := range pages {
+		if err == nil {
+			err = point.checkLaggingTimes(p.base.ExpiryClockLag, page.Outcomes)
+		}
+	}
+	return newSection(pages, p.sections[index].load), err
+}
+
 // verify reads the base and its log up to point. After an error, isRestorable reports whether p.Target, the
 // last state before the damage, can be restored.
 func (p *Plan) verify(
 	ctx context.Context, c *catalog, point RestorePoint, progressOutput io.Writer,
 ) (isRestorable bool, err error) {
 	chain, _ := c.findChain(p.base.Start)
-	advance, finish := progress.Start(progressOutput, "verify", int64(len(p.base.Parts)+len(chain)), "objects")
+	indexes := p.selectParts()
+	advance, finish := progress.Start(progressOutput, "verify", int64(len(indexes)+len(chain)), "objects")
 	defer finish()
-	err = visitInOrder(ctx, p.base.Parts, p.repository.loadPart, func(name string, pages []*pb.Dump) error {
-		advance(1)
-		p.sections = append(p.sections, newSection(pages, func(ctx context.Context) ([]*pb.Dump, error) {
-			return p.loadPart(ctx, name)
-		}))
-		for _, page := range pages {
-			if err := point.checkLaggingTimes(p.base.ExpiryClockLag, page.Outcomes); err != nil {
-				return err
-			}
+	checkPart := func(ctx context.Context, index int) (*section, error) { return p.checkPart(ctx, index, point) }
+	err = visitInOrder(ctx, indexes, checkPart, func(index int, checked *section) error {
+		// All parts must divide the keys alike, also if an erasure has removed rows since the summary.
+		if advance(1); p.sections[index].RowBytes == 0 {
+			p.sections[index].partSummary = checked.partSummary
 		}
+		p.sections[index].isUnsorted = checked.isUnsorted
 		return nil
 	})
 	if err != nil {
@@ -142,6 +182,9 @@ func (p *Plan) verify(
 				}
 				p.Target, p.horizon = getPositionAfter(batch), batch.Horizon
 				p.expiryClockLag = batch.GetExpiryClockLag()
+				for _, event := range batch.Events {
+					p.logBytes += int64(len(event))
+				}
 				hasClusterTime = batch.ExpiryClockLag != nil
 				if isReached() {
 					p.Target.Version = *cmp.Or(point.Version, &batch.LastVersion)

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"sync"
 	"time"
@@ -33,28 +34,60 @@ func retryLoad[Key, Value any](
 	}
 }
 
-// Restore writes the state of p into the new cluster behind log, like the function Restore. It folds
-// the log in two buffers of about foldBytes, so that it writes a key once for many changes.
+// Restore writes the state of p into the new cluster behind log, like the function Restore. It folds the log in two
+// buffers of about foldBytes, so that it writes a key once for many changes. For a part other than the first, it returns
+// zero once that is stored.
 func (p *Plan) Restore(ctx context.Context, log store.Log, foldBytes int, progressOutput io.Writer) (uint64, error) {
 	head := p.catalog.head
-	source := Summary{Version: head.Version, Time: head.Time, Horizon: p.horizon, ExpiryClockLag: p.expiryClockLag}
-	return runRestore(ctx, log, source, func(r *restorer) error {
-		rows := newBulkSource(p.sections, p.Bulk)
-		if rows != nil {
-			if err := r.addInBulk(p.sections, rows, p.Bulk, progressOutput); err != nil {
-				return err
-			}
-		}
-		return p.replay(ctx, foldBytes, rows != nil, progressOutput, r.addChunk)
+	summary := Summary{Version: head.Version, Time: head.Time, Horizon: p.horizon, ExpiryClockLag: p.expiryClockLag}
+	bulk, err := newBulkRestore(p.sections, p.logBytes, p.Bulk, progressOutput)
+	if err != nil {
+		return 0, err
+	} else if bulk == nil {
+		return runRestore(ctx, log, summary, func(r *restorer) error {
+			return p.replay(ctx, foldBytes, progressOutput, r.addChunk)
+		})
+	}
+	changes := &overlay{fileSystem: p.Bulk.TemporaryFiles}
+	defer changes.close()
+	if err := p.foldIntoOverlay(ctx, changes, bulk.keys, foldBytes, progressOutput); err != nil {
+		return 0, err
+	} else if err := bulk.addOverlay(changes); err != nil {
+		return 0, err
+	}
+	bulk.setFingerprint(p.ClusterID, p.base.Directory, p.base.End.Version, p.Target.Sequence, p.Target.Version)
+	return bulk.run(ctx, log, summary, func(ctx context.Context, emit func(*pb.Dump) error) error {
+		return p.visitLog(ctx, "restore outcomes of log", progressOutput, func(_, outcomes [][]byte) error {
+			return emit(&pb.Dump{Outcomes: outcomes})
+		})
 	})
 }
 
-// replay emits chunks whose application in order gives the state at p.Target. The first fold is merged into
-// the base, so a key is written once if the log fits. Each fold is flushed while the next one fills. With
-// hasBase, the base has been written already.
-func (p *Plan) replay(
-	ctx context.Context, foldBytes int, hasBase bool, progressOutput io.Writer, emit func(*pb.Dump) error,
+// foldIntoOverlay adds the changes of keys, which is at most one range, to changes. Each fold is sorted and added while
+// the next one fills.
+func (p *Plan) foldIntoOverlay(
+	ctx context.Context, changes *overlay, keys txn.RangeSet, foldBytes int, progressOutput io.Writer,
 ) error {
+	noKey := txn.Range{Start: []byte{0}, End: []byte{0}}
+	group, ctx := errgroup.WithContext(ctx)
+	folds := make(chan filledFold)
+	group.Go(func() error {
+		return p.foldLog(ctx, append(keys, noKey)[0], foldBytes, progressOutput, func(*pb.Dump) error { return nil }, folds)
+	})
+	group.Go(func() error {
+		for next := range folds {
+			if err := changes.addFold(ctx, next.writes, next.isLast); err != nil {
+				return fmt.Errorf("sort the changes of the log in the directory for temporary files: %w", err)
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// replay emits chunks whose application in order gives the state at p.Target. The first fold is merged into
+// the base, so a key is written once if the log fits. Each fold is flushed while the next one fills.
+func (p *Plan) replay(ctx context.Context, foldBytes int, progressOutput io.Writer, emit func(*pb.Dump) error) error {
 	var emitMutex sync.Mutex
 	emitExclusively := func(dump *pb.Dump) error {
 		emitMutex.Lock()
@@ -62,13 +95,12 @@ func (p *Plan) replay(
 		return emit(dump)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	folds := make(chan *fold)
+	folds := make(chan filledFold)
+	group.Go(func() error { return p.foldLog(ctx, txn.Range{}, foldBytes, progressOutput, emitExclusively, folds) })
 	group.Go(func() error {
-		defer close(folds)
-		return p.foldLog(ctx, foldBytes, progressOutput, emitExclusively, folds)
-	})
-	group.Go(func() error {
-		for writes := range folds {
+		hasBase := false
+		for next := range folds {
+			writes := next.writes
 			if !hasBase {
 				if err := p.emitBase(ctx, writes, progressOutput, emitExclusively); err != nil {
 					return err
@@ -115,47 +147,71 @@ func (p *Plan) emitBase(ctx context.Context, writes *fold, progressOutput io.Wri
 	})
 }
 
-// foldLog emits the outcomes of the log, and sends its changes to folds, which gets at least one.
+// filledFold is one of the consecutive folds of a log.
+type filledFold struct {
+	writes *fold
+	isLast bool
+}
+
+// foldLog emits the outcomes of the log, and sends its changes of keyRange to folds. That gets at least one, and is then
+// closed.
 func (p *Plan) foldLog(
-	ctx context.Context, foldBytes int, progressOutput io.Writer, emit func(*pb.Dump) error, folds chan<- *fold,
+	ctx context.Context, keyRange txn.Range, foldBytes int, progressOutput io.Writer, emit func(*pb.Dump) error,
+	folds chan<- filledFold,
 ) error {
-	versionCount := int64(p.Target.Version - p.base.Start.Version)
-	advance, finish := progress.Start(progressOutput, "replay log", versionCount, "versions")
-	defer finish()
-	writes, sequence := &fold{}, p.base.Start.Sequence
-	sendFold := func() error {
+	defer close(folds)
+	writes := &fold{}
+	sendFold := func(isLast bool) error {
 		select {
-		case folds <- writes:
+		case folds <- filledFold{writes, isLast}:
 			writes = &fold{}
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	load := retryLoad(p.repository.loadSegment)
-	err := visitInOrder(ctx, p.segments, load, func(_ segment, batches []*pb.ChangeBatch) error {
-		var events, outcomes [][]byte
-		for _, batch := range batches {
-			if batch.Sequence <= sequence || batch.Sequence > p.Target.Sequence {
-				continue
-			}
-			sequence, events = batch.Sequence, append(events, batch.Events...)
-			outcomes = append(outcomes, p.selectOutcomes(batch.Outcomes, batch.LastVersion > p.Target.Version)...)
-			advance(int(min(batch.LastVersion, p.Target.Version) + 1 - batch.FirstVersion))
-		}
+	err := p.visitLog(ctx, "replay log", progressOutput, func(events, outcomes [][]byte) error {
 		var folding sync.WaitGroup
-		folding.Go(func() { writes.addEvents(events, p.Target.Version) })
+		folding.Go(func() { writes.addEvents(events, p.Target.Version, keyRange) })
 		err := emit(&pb.Dump{Outcomes: outcomes})
 		folding.Wait()
 		if err != nil || writes.getByteCount() < foldBytes {
 			return err
 		}
-		return sendFold()
+		return sendFold(false)
 	})
 	if err != nil {
 		return err
 	}
-	return sendFold()
+	return sendFold(true)
+}
+
+// visitLog passes visit the events of each segment, which may go beyond p.Target in the last one, and those of its
+// outcomes that hold at p.Target.
+func (p *Plan) visitLog(
+	ctx context.Context, description string, progressOutput io.Writer, visit func(events, outcomes [][]byte) error,
+) error {
+	advance, finish := progress.Start(progressOutput, description, int64(p.Target.Version-p.base.Start.Version), "versions")
+	defer finish()
+	load := func(ctx context.Context, s segment) ([]*pb.ChangeBatch, error) {
+		batches, err := retryLoad(p.repository.loadSegment)(ctx, s)
+		for _, batch := range batches {
+			batch.Outcomes = p.selectOutcomes(batch.Outcomes, batch.LastVersion > p.Target.Version)
+		}
+		return batches, err
+	}
+	sequence := p.base.Start.Sequence
+	return visitInOrder(ctx, p.segments, load, func(_ segment, batches []*pb.ChangeBatch) error {
+		var events, outcomes [][]byte
+		for _, batch := range batches {
+			if batch.Sequence <= sequence || batch.Sequence > p.Target.Sequence {
+				continue
+			}
+			sequence, events, outcomes = batch.Sequence, append(events, batch.Events...), append(outcomes, batch.Outcomes...)
+			advance(int(min(batch.LastVersion, p.Target.Version) + 1 - batch.FirstVersion))
+		}
+		return visit(events, outcomes)
+	})
 }
 
 // selectOutcomes returns those of records that hold at p.Target. If that is inside their batch, a loser

@@ -54,24 +54,34 @@ type Source struct {
 type Part struct{ Index, Count int }
 
 // GetRange returns the keys of all cells.
-func (s *Source) GetRange() txn.Range { return s.getCellRange(0, len(s.Cells)) }
+func (s *Source) GetRange() txn.Range { return s.GetCellRange(0, len(s.Cells)) }
 
-// getCellRange requires that first is below end.
-func (s *Source) getCellRange(first, end int) txn.Range {
+// GetCellRange returns the keys of the cells from first up to end, of which there is at least one.
+func (s *Source) GetCellRange(first, end int) txn.Range {
 	if end == len(s.Cells) {
 		return txn.Range{Start: s.Cells[first].Start, End: s.End}
 	}
 	return txn.Range{Start: s.Cells[first].Start, End: s.Cells[end].Start}
 }
 
-// getPartRanges returns the keys of part, of which there are none if it has no cell.
-func (s *Source) getPartRanges(part Part) txn.RangeSet {
+// GetPartRanges returns the keys of part, of which there are none if it has no cell.
+func (s *Source) GetPartRanges(part Part) txn.RangeSet {
 	count := max(part.Count, 1)
 	first, end := len(s.Cells)*part.Index/count, len(s.Cells)*(part.Index+1)/count
 	if first == end {
 		return nil
 	}
-	return txn.RangeSet{s.getCellRange(first, end)}
+	return txn.RangeSet{s.GetCellRange(first, end)}
+}
+
+// countBytes returns the size of the cells that begin in ranges.
+func (s *Source) countBytes(ranges txn.RangeSet) (byteCount int64) {
+	for _, cell := range s.Cells {
+		if ranges.Contains(cell.Start) {
+			byteCount += cell.ByteCount
+		}
+	}
+	return byteCount
 }
 
 // findCell returns the index of the cell with key, which is in the range of s.
@@ -85,16 +95,21 @@ func (s *Source) listSplitKeys() (keys [][]byte, byteCount int64) {
 	for _, cell := range s.Cells {
 		byteCount, keyBytes = byteCount+cell.ByteCount, keyBytes+len(cell.Start)
 	}
-	step := max(len(s.Cells)/maxSplitKeys, keyBytes/maxSplitKeyBytes) + 1
-	for index := step; index < len(s.Cells); index += step {
-		keys = append(keys, s.Cells[index].Start)
+	shareCount := int64(len(s.Cells) / (max(len(s.Cells)/maxSplitKeys, keyBytes/maxSplitKeyBytes) + 1))
+	var offset int64
+	for index, cell := range s.Cells[:len(s.Cells)-1] {
+		// A share ends at the nearest start of a cell, so a large cell repeats its key.
+		offset += cell.ByteCount
+		for count := int64(len(keys)) + 1; count < shareCount && count*byteCount/shareCount <= offset+s.Cells[index+1].ByteCount/2; count++ {
+			keys = append(keys, s.Cells[index+1].Start)
+		}
 	}
 	return keys, byteCount
 }
 
 // readRun passes the rows of r to emit.
 func (s *Source) readRun(ctx context.Context, r *run, emit func(*pb.Row) error) error {
-	cellRange := s.getCellRange(r.firstCell, r.endCell)
+	cellRange := s.GetCellRange(r.firstCell, r.endCell)
 	return s.ReadCells(ctx, r.firstCell, r.endCell, func(row *pb.Row) error {
 		if r.keyRange.Contains(row.Key) {
 			return emit(row)

@@ -140,7 +140,12 @@ func (s *Stager) SpreadRange(ctx context.Context) error {
 // StageRows returns once a majority of the copies of each shard is ready with the rows of Options.Part. It sends only
 // what they lack. load is staging, and checkLoad returns an error once it may not be any more.
 func (s *Stager) StageRows(ctx context.Context, load *pb.BulkLoad, checkLoad func() error) error {
-	ranges, lastProgress := s.source.getPartRanges(s.options.Part), time.Now()
+	return s.StageRanges(ctx, load, s.source.GetPartRanges(s.options.Part), checkLoad)
+}
+
+// StageRanges is StageRows for the rows of ranges.
+func (s *Stager) StageRanges(ctx context.Context, load *pb.BulkLoad, ranges txn.RangeSet, checkLoad func() error) error {
+	lastProgress := time.Now()
 	return pollUntil(ctx, stallTimeout, func() (bool, error) {
 		current, err := s.takeSurvey(ctx, load.Number, ranges)
 		if err = cmp.Or(err, checkLoad()); err != nil {
@@ -150,11 +155,7 @@ func (s *Stager) StageRows(ctx context.Context, load *pb.BulkLoad, checkLoad fun
 		if hasProgress {
 			lastProgress = time.Now()
 		}
-		if err = cmp.Or(err, current.checkMajority()); err == nil && !current.areAllMembersReady() &&
-			time.Since(lastProgress) < minorityTimeout {
-			err = txn.ErrUnavailable.Withf("some copies lack rows")
-		}
-		return hasProgress, err
+		return hasProgress, cmp.Or(err, current.checkActivation(lastProgress))
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -129,12 +130,12 @@ func (v *survey) planRuns(source *Source) (runs []*run) {
 		}
 		for _, keyRange := range lacking {
 			for cell := source.findCell(keyRange.Start); cell < len(source.Cells) &&
-				source.getCellRange(cell, cell+1).Overlaps(keyRange); rank++ {
+				source.GetCellRange(cell, cell+1).Overlaps(keyRange); rank++ {
 				r := &run{firstCell: cell, rank: rank}
-				for ; cell < len(source.Cells) && r.byteCount < runBytes && source.getCellRange(cell, cell+1).Overlaps(keyRange); cell++ {
+				for ; cell < len(source.Cells) && r.byteCount < runBytes && source.GetCellRange(cell, cell+1).Overlaps(keyRange); cell++ {
 					r.byteCount += source.Cells[cell].ByteCount
 				}
-				r.endCell, r.keyRange = cell, topology.IntersectRanges(source.getCellRange(r.firstCell, cell), keyRange)
+				r.endCell, r.keyRange = cell, topology.IntersectRanges(source.GetCellRange(r.firstCell, cell), keyRange)
 				r.targets = slices.DeleteFunc(slices.Clone(targets), func(h *holder) bool { return h.staged.Covers(r.keyRange) })
 				runs = append(runs, r)
 			}
@@ -174,4 +175,23 @@ func (v *survey) areAllMembersReady() bool {
 	return !slices.ContainsFunc(v.shards, func(shard surveyedShard) bool {
 		return slices.ContainsFunc(shard.members, func(h *holder) bool { return !h.ready.Covers(shard.keyRange) })
 	})
+}
+
+// checkActivation is checkMajority, but also waits for the other members until minorityTimeout after lastProgress.
+func (v *survey) checkActivation(lastProgress time.Time) error {
+	if err := v.checkMajority(); err != nil || v.areAllMembersReady() || time.Since(lastProgress) >= minorityTimeout {
+		return err
+	}
+	return txn.ErrUnavailable.Withf("some copies lack rows")
+}
+
+// getStagedRanges returns the keys that any copy has.
+func (v *survey) getStagedRanges() txn.RangeSet {
+	var ranges []txn.Range
+	for _, shard := range v.shards {
+		for _, h := range shard.members {
+			ranges = append(ranges, txn.RangeSet{shard.keyRange}.Intersect(h.staged)...)
+		}
+	}
+	return txn.NewRangeSet(ranges...)
 }

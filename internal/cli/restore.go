@@ -13,6 +13,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/archive"
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
+	"github.com/seqkv/seqkv/internal/bench"
 	"github.com/seqkv/seqkv/internal/bulkload"
 	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/store"
@@ -54,9 +55,12 @@ nothing until the restore is complete. Its versions continue above any that the 
 	untilVersion := flags.Uint64("until-version", 0, "with --from: the last version to restore (default: all)")
 	untilTime := flags.String("until-time", "", "with --from: restore the commits through this time (RFC 3339)")
 	isLocalClockIgnored := flags.Bool("ignore-local-clock", false, "do not compare the new cluster's time with this machine's")
+	part := bench.Whole
+	flags.Var(&part, "part", "restore only share I of N, with one process per share, all at the same time")
 	var minBulkBytes int64
 	addMinBulkSizeFlag(command, &minBulkBytes)
 	command.MarkFlagsMutuallyExclusive("until-version", "until-time")
+	command.MarkFlagsMutuallyExclusive("part", "verify-only")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		var point archive.RestorePoint
 		if flags.Changed("until-version") {
@@ -85,7 +89,7 @@ nothing until the restore is complete. Its versions continue above any that the 
 				defer release()
 			}
 			verify = func() (*restoreSource, error) {
-				return verifyArchive(command, objects, from.location, point, *isVerifyOnly)
+				return verifyArchive(command, objects, from.location, point, part.ConvertToBulk(), *isVerifyOnly)
 			}
 		case from.location != "" || len(arguments) != 1:
 			return newUsageError("expected one backup file, as --input or as the argument, or else --from")
@@ -120,12 +124,15 @@ nothing until the restore is complete. Its versions continue above any that the 
 		}
 		text := "verified " + source.description
 		if !*isVerifyOnly {
-			version, err := restoreInto(command, target, source, minBulkBytes)
+			version, err := restoreInto(command, source, archive.BulkTarget{Cluster: target, MinBytes: minBulkBytes, Part: part.ConvertToBulk()})
 			if err != nil {
 				return err
+			} else if part.Number > 1 {
+				text = fmt.Sprintf("stored part %s of %s\npart 1 completes the restore", &part, source.description)
+			} else {
+				source.result["restored_version"] = version
+				text = fmt.Sprintf("restored %s\nthe next commit gets version %d", source.description, version+1)
 			}
-			source.result["restored_version"] = version
-			text = fmt.Sprintf("restored %s\nthe next commit gets version %d", source.description, version+1)
 		}
 		return printResult(command.OutOrStdout(), storeFlags.isJSON, source.result, text)
 	}
@@ -143,28 +150,30 @@ func checkRestoreClock(clusterTime, localTime time.Time) error {
 		clusterTime.UTC().Format(time.RFC3339), localTime.UTC().Format(time.RFC3339), maxRestoreClockOffset)
 }
 
-func restoreInto(command *cobra.Command, target *client.Client, source *restoreSource, minBulkBytes int64) (uint64, error) {
-	status, err := target.GetStatus(command.Context())
+func restoreInto(command *cobra.Command, source *restoreSource, target archive.BulkTarget) (uint64, error) {
+	status, err := target.Cluster.GetStatus(command.Context())
 	if err != nil {
 		return 0, err
 	}
 	if status.ClusterId == source.clusterID {
 		return 0, errors.New("the data was taken from this cluster; restore requires a new cluster")
 	}
-	log := target.OpenLog()
+	log := target.Cluster.OpenLog()
 	defer log.Close()
-	if bulkload.CheckSupport(status) != nil {
+	if err := bulkload.CheckSupport(status); err != nil && target.Part.Count > 1 {
+		return 0, fmt.Errorf("--part: %w", err)
+	} else if err != nil {
 		return source.restore(log, nil)
 	}
-	return source.restore(log, &archive.BulkTarget{
-		Endpoint: target.GetEndpoint(), StoreAddresses: bulkload.GetStoreAddresses(status), MinBytes: minBulkBytes,
-	})
+	target.StoreAddresses = bulkload.GetStoreAddresses(status)
+	return source.restore(log, &target)
 }
 
 func verifyArchive(
-	command *cobra.Command, objects objectstore.Store, location string, point archive.RestorePoint, isVerifyOnly bool,
+	command *cobra.Command, objects objectstore.Store, location string, point archive.RestorePoint, part bulkload.Part,
+	isVerifyOnly bool,
 ) (*restoreSource, error) {
-	plan, err := archive.PlanRestore(command.Context(), objects, point, command.ErrOrStderr())
+	plan, err := archive.PlanRestoreOfPart(command.Context(), objects, point, part, command.ErrOrStderr())
 	if err == nil && isVerifyOnly && point == (archive.RestorePoint{}) {
 		err = plan.VerifyEarlierVersions(command.Context(), command.ErrOrStderr())
 	}
@@ -204,7 +213,10 @@ func verifyBackup(command *cobra.Command, input io.Reader, path string, isVerify
 		isFile, byteCount = err == nil && info.Mode().IsRegular(), info.Size()-offset
 	}
 	if !isFile && !isVerifyOnly {
-		source.restore = func(log store.Log, _ *archive.BulkTarget) (uint64, error) {
+		source.restore = func(log store.Log, target *archive.BulkTarget) (uint64, error) {
+			if target != nil && target.Part.Count > 1 {
+				return 0, newUsageError("--part requires a regular file, but %q is none", path)
+			}
 			summary, version, err := archive.RestoreStream(ctx, log, input, progressOutput)
 			describe(summary)
 			return version, err

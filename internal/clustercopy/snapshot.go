@@ -152,7 +152,7 @@ func (s *Snapshot) pinShards(ctx context.Context, cluster *client.Client, operat
 		Kind: clusterpb.PinRequest_KIND_CREATE, Id: s.id, Sequence: s.Sequence, YieldsToErasure: options.YieldsToErasure,
 	})
 	for index, h := range s.holders {
-		if report := reports[index]; errs[index] == nil {
+		if report := &reports[index]; errs[index] == nil {
 			h.rows, h.slots = topology.DecodeRanges(report.Rows), topology.DecodeRanges(report.Slots)
 			s.Version, s.Horizon, s.RestoreTime = report.Version, report.Horizon, report.RestoreTime
 		} else if errors.Is(errs[index], txn.ErrPermissionDenied) {

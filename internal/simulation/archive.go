@@ -7,8 +7,12 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/archive"
+	"github.com/seqkv/seqkv/internal/bulkload"
 	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -107,16 +111,13 @@ func (c *Cluster) recordRestoredState() {
 	c.initializeCluster()
 	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
 	defer cancel()
-	if err := c.runWithClient(ctx, "restore", func(target *client.Client) error {
-		log := target.OpenLog()
-		defer log.Close()
-		if rand.N(2) == 0 {
-			plan.Bulk = &archive.BulkTarget{Endpoint: target.GetEndpoint(), StoreAddresses: c.listStoreAddresses()}
-		}
-		// A small fold is flushed after each segment.
-		_, err := plan.Restore(ctx, log, pickOne(1, 1<<30), io.Discard)
-		return err
-	}); err != nil {
+	var parts errgroup.Group
+	// Without parts, the rows go through the log.
+	partCount := pickOne(0, 0, 1, 3)
+	for index := range max(partCount, 1) {
+		parts.Go(func() error { return c.restorePart(ctx, plan.Target.Version, bulkload.Part{Index: index, Count: partCount}) })
+	}
+	if err := parts.Wait(); err != nil {
 		c.failf("archive: restore of %s failed: %v", plan.Target, err)
 	}
 	reader := workload.NewExecutorClient("restore", c.nodes[0].execute, workload.NewRecorder())
@@ -131,4 +132,23 @@ func (c *Cluster) recordRestoredState() {
 	scan.Start, scan.End = c.recorder.Now(), c.recorder.Now()
 	scan.Snapshot.Version, scan.AtVersion = plan.Target.Version, &plan.Target.Version
 	c.recorder.Add(scan)
+}
+
+func (c *Cluster) restorePart(ctx context.Context, version uint64, part bulkload.Part) error {
+	plan, err := archive.PlanRestoreOfPart(ctx, c.objects, archive.RestorePoint{Version: &version}, part, io.Discard)
+	if err != nil {
+		return err
+	}
+	return c.runWithClient(ctx, fmt.Sprint("restore-", part.Index+1), func(target *client.Client) error {
+		log := target.OpenLog()
+		defer log.Close()
+		if part.Count > 0 {
+			plan.Bulk = &archive.BulkTarget{
+				Cluster: target, StoreAddresses: c.listStoreAddresses(), Part: part, TemporaryFiles: vfs.NewMem(),
+			}
+		}
+		// A small fold is flushed after each segment.
+		_, err := plan.Restore(ctx, log, pickOne(1, 1<<30), io.Discard)
+		return err
+	})
 }
