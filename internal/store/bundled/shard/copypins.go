@@ -199,12 +199,12 @@ func encodePage(dump *pb.Dump) (*clusterpb.PinnedPage, error) {
 		page.FirstKey, page.LastKey = dump.Rows[0].Key, dump.Rows[page.RowCount-1].Key
 	}
 	dump.ResumeKey = nil
-	size := dump.SizeVT()
-	record := slices.Grow(binary.AppendUvarint(nil, uint64(size)), size)
-	if _, err := dump.MarshalToSizedBufferVT(record[len(record) : len(record)+size]); err != nil {
+	dumpBytes := dump.SizeVT()
+	record := slices.Grow(binary.AppendUvarint(nil, uint64(dumpBytes)), dumpBytes)
+	if _, err := dump.MarshalToSizedBufferVT(record[len(record) : len(record)+dumpBytes]); err != nil {
 		return nil, err
 	}
-	page.Frame = getPageCompressor().EncodeAll(record[:len(record)+size], make([]byte, 0, size*2/3))
+	page.Frame = getPageCompressor().EncodeAll(record[:len(record)+dumpBytes], make([]byte, 0, dumpBytes*2/3))
 	page.Checksum = xxh3.Hash(page.Frame)
 	return page, nil
 }
