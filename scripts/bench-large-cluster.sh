@@ -9,12 +9,20 @@ usage="usage: SEQKV=BINARY STORES=HOST,... SPARES=HOST,... LOAD_MACHINES=N DIREC
   run-store HOST [START]  on each store and spare: inject its faults, from the Unix time START or the end of the bulk load
   run-load I [START]      on load machine I, from 1
   load I                  on load machine I: the bulk load. With START, it comes before the previous two steps
+  stop-store              on each store and spare
   report                  with the files of all machines in RESULTS: print the table"
 
 : "${SEQKV:?$usage}" "${STORES:?$usage}" "${LOAD_MACHINES:?$usage}" "${DIRECTORY:?$usage}" "${RESULTS:?$usage}"
 : "${SPARES:=}" "${PLAYERS:=60000000}" "${ONLINE_PLAYERS:=2000000}" "${LOGIN_RATE:=2000}" "${RATE:=60000}"
 : "${NODES:=400}" "${MEMORY_GIB:=4}" "${PAGE_CACHE_GIB:=3}" "${PORT:=7500}" "${ADMIN_PORT:=7600}"
-: "${STORM_PLAYERS:=200000}" "${RESTART_INTERVAL:=20}" "${SEED:=1}"
+: "${STORM_PLAYERS:=200000}" "${RESTART_INTERVAL:=20}" "${RESTART_COUNT:=20}" "${SEED:=1}"
+# MEMORY and LOG_MEMORY are the budgets of the stores with shards and of those with the commit log.
+: "${MEMORY:=${MEMORY_GIB}GiB}" "${LOG_MEMORY:=$MEMORY}" "${LOG_RETENTION:=2GiB}" "${HAS_RELAYS:=}"
+# These are added to the commands.
+read -ra store_flags <<<"${STORE_FLAGS:-}"
+read -ra init_flags <<<"${INIT_FLAGS:-}"
+read -ra load_flags <<<"${LOAD_FLAGS:-}"
+read -ra bench_flags <<<"${BENCH_FLAGS:-}${HAS_RELAYS:+ --relays $LOAD_MACHINES}"
 # The rows of the table, in their order, with their seconds. A name may be repeated.
 : "${ROWS:=cold:120 warm:600 restart-stores:330 restart-nodes:60 kill-store:70 login-storm:60 kill-all:100 lose-store:300 add-stores:240}"
 
@@ -55,9 +63,11 @@ limit_page_cache() {
 print_listen_host() { if [[ $1 == 127.* ]]; then echo "$1"; else echo "$2"; fi; }
 
 start_store() {
+  local memory=$MEMORY
+  [[ " ${store_hosts[*]:0:log_store_count} " != *" $1 "* ]] || memory=$LOG_MEMORY
   "$SEQKV" store --insecure --name "$1" --advertise "$1:$PORT" --peers "$addresses" --data-dir "$DIRECTORY/data" \
     --listen "$(print_listen_host "$1" 0.0.0.0):$PORT" --admin-listen "$(print_listen_host "$1" 127.0.0.1):$ADMIN_PORT" \
-    --pprof --memory "${MEMORY_GIB}GiB" --log-retention 2GiB >>"$RESULTS/$1.log" 2>&1 </dev/null &
+    --pprof --memory "$memory" --log-retention "$LOG_RETENTION" "${store_flags[@]}" >>"$RESULTS/$1.log" 2>&1 </dev/null &
   echo $! >"$DIRECTORY/pid"
 }
 
@@ -83,7 +93,7 @@ sample_metrics() {
 }
 
 run_store() {
-  local host=$1 start=${2:-} index row name first end
+  local host=$1 start=${2:-} index row name first end step turn
   [ -n "$start" ] ||
     start=$("$SEQKV" load --insecure --stores "$addresses" --players "$PLAYERS" --exclude-from-lease --print-start-time)
   for ((index = 0; index < ${#store_hosts[@]}; index++)); do [ "${store_hosts[index]}" != "$host" ] || break; done
@@ -95,6 +105,19 @@ run_store() {
     restart-stores:*)
       ((index < ${#store_hosts[@]})) || continue
       sleep $((index * RESTART_INTERVAL))
+      stop_store TERM
+      start_store "$host"
+      ;;
+    lose-and-restart:*)
+      # The stores that restart are spread evenly over the others with shards.
+      if ((index == log_store_count)); then
+        stop_store KILL
+        rm -rf "$DIRECTORY/data"
+        return
+      fi
+      step=$(((${#store_hosts[@]} - log_store_count - 1) / RESTART_COUNT)) turn=$((index - log_store_count - 1))
+      ((turn >= 0 && turn % step == 0 && turn / step < RESTART_COUNT)) || continue
+      sleep $(((turn / step + 1) * RESTART_INTERVAL))
       stop_store TERM
       start_store "$host"
       ;;
@@ -124,8 +147,8 @@ run_load() {
   done
   "$SEQKV" bench --insecure --stores "$addresses" --players "$PLAYERS" --online-players "$ONLINE_PLAYERS" \
     --login-rate "$LOGIN_RATE" --nodes "$NODES" --rate "$RATE" --part "$1/$LOAD_MACHINES" --exclude-from-lease \
-    --warmup 0s --duration "${run_seconds}s" --start-at "${2:-0}" --seed "${2:-$SEED}" --skip-scan \
-    --output "$RESULTS/part-$1.json" --storm-players "$STORM_PLAYERS" "${event_flags[@]}"
+    --warmup 0s --duration "${run_seconds}s" --start-at "${2:-0}" --seed "${2:-$SEED}" \
+    --output "$RESULTS/part-$1.json" --storm-players "$STORM_PLAYERS" "${event_flags[@]}" "${bench_flags[@]}"
 }
 
 # print_reads_per_login FIRST END divides the stores' reads of table files between those seconds by the logins.
@@ -179,11 +202,12 @@ start-store:2)
   limit_page_cache
   start_store "$2"
   ;;
-init:1)
-  split_keys=$("$SEQKV" load --players "$PLAYERS" --print-split-keys $((${#store_hosts[@]} - log_store_count)))
-  "$SEQKV" init --insecure --stores "$addresses" --dedicated-log --split-keys "$split_keys"
+stop-store:1) stop_store KILL ;;
+init:1) "$SEQKV" init --insecure --stores "$addresses" --dedicated-log "${init_flags[@]}" ;;
+load:2)
+  "$SEQKV" load --insecure --stores "$addresses" --players "$PLAYERS" --part "$2/$LOAD_MACHINES" --exclude-from-lease \
+    "${load_flags[@]}"
   ;;
-load:2) "$SEQKV" load --insecure --stores "$addresses" --players "$PLAYERS" --part "$2/$LOAD_MACHINES" --exclude-from-lease ;;
 run-store:[23]) run_store "${@:2}" ;;
 run-load:[23]) run_load "${@:2}" ;;
 report:1) print_report ;;

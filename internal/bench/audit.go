@@ -128,7 +128,7 @@ func (a *auditor) scanTotals(ctx context.Context, dataset *workload.Dataset, opt
 	return ForEachChunk(ctx, chunks, func(ctx context.Context, first, end int) error {
 		for _, keys := range dataset.ListRanges(first, end, playerCount) {
 			if err := a.scanRange(ctx, keys, func(page *seqkv.ScanResponse) error {
-				a.addPage(dataset, page)
+				a.addRows(dataset, page.Entries, page.ReadVersion)
 				return nil
 			}); err != nil {
 				return err
@@ -153,14 +153,14 @@ func (a *auditor) scanRange(ctx context.Context, keys seqkv.Range, visit func(*s
 	return nil
 }
 
-func (a *auditor) addPage(dataset *workload.Dataset, page *seqkv.ScanResponse) {
+func (a *auditor) addRows(dataset *workload.Dataset, rows []seqkv.Item, readVersion uint64) {
 	var totals workload.Totals
 	var violation error
-	if page.ReadVersion != a.auditData.EndVersion {
-		violation = fmt.Errorf("a scan after the run read version %d, expected %d", page.ReadVersion,
+	if readVersion != a.auditData.EndVersion {
+		violation = fmt.Errorf("a scan after the run read version %d, expected %d", readVersion,
 			a.auditData.EndVersion)
 	}
-	for _, item := range page.Entries {
+	for _, item := range rows {
 		if err := dataset.AddRow(&totals, item.Key, item.Value); err != nil {
 			violation = err
 		}

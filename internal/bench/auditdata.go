@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -30,6 +31,10 @@ type AuditData struct {
 	CounterGrowth [workload.CounterCount]int64 `json:"counter_growth"`
 	// Totals is nil if the scan was skipped.
 	Totals *workload.Totals `json:"totals"`
+	// TradedPlayerCount, unless it is zero, is the number of players that the Totals of all parts cover. SampledPlayerCount
+	// were then compared with their initial rows.
+	TradedPlayerCount  int `json:"traded_player_count,omitempty"`
+	SampledPlayerCount int `json:"sampled_player_count,omitempty"`
 }
 
 func hashVersion(version uint64) uint64 {
@@ -55,6 +60,7 @@ func (d *AuditData) merge(other *AuditData) error {
 			d.StartVersion, d.EndVersion, other.StartVersion, other.EndVersion, stepGap)
 	}
 	d.CommitCount += other.CommitCount
+	d.SampledPlayerCount += other.SampledPlayerCount
 	d.VersionDigest += other.VersionDigest
 	d.WrongAnswerCount += other.WrongAnswerCount
 	d.WrongAnswer = max(d.WrongAnswer, other.WrongAnswer)
@@ -93,5 +99,5 @@ func (d *AuditData) check(dataset *workload.Dataset, playerCount int) error {
 	if d.Totals == nil {
 		return nil
 	}
-	return d.Totals.Check(dataset, playerCount)
+	return d.Totals.Check(dataset, cmp.Or(d.TradedPlayerCount, playerCount))
 }

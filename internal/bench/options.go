@@ -95,6 +95,8 @@ type Options struct {
 
 	// Soak adds a client whose IDs are dated in the past, and the trend to the report.
 	Soak bool
+	// ScansAllPlayers makes the check read also the players that no run could change.
+	ScansAllPlayers bool
 	// SkipScan leaves the totals of the data set out of the check.
 	SkipScan         bool
 	ProfileDirectory string

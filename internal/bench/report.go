@@ -38,6 +38,9 @@ type Report struct {
 	Check string `json:"check"`
 	// IsScanned is false if the check left out the totals of the data set.
 	IsScanned bool `json:"check_scanned"`
+	// These are set if the check has read only the traded players and a sample of the others.
+	TradedPlayerCount  int `json:"check_traded_players,omitempty"`
+	SampledPlayerCount int `json:"check_sampled_players,omitempty"`
 	// SustainedRate is the highest offered rate that was sustained, or zero.
 	SustainedRate float64 `json:"sustained_rate"`
 	StepReport
@@ -54,7 +57,8 @@ type Report struct {
 func (r *Recording) GetReport() *Report {
 	report := &Report{
 		Settings: r.Settings, Check: CheckOK, IsScanned: r.AuditData.Totals != nil, Watches: r.Watches,
-		OneClientRate: r.OneClientRate,
+		OneClientRate:     r.OneClientRate,
+		TradedPlayerCount: r.AuditData.TradedPlayerCount, SampledPlayerCount: r.AuditData.SampledPlayerCount,
 	}
 	if r.Part != Whole {
 		report.Check = CheckPending
@@ -132,6 +136,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	switch {
 	case r.Check == CheckPending:
 		fmt.Fprintln(table, "check: pending; run 'seqkv bench merge' on the output files of all parts")
+	case r.IsScanned && r.TradedPlayerCount > 0:
+		fmt.Fprintf(table, "check: %s (all %d players that were online, and a sample of %d)\n", r.Check, r.TradedPlayerCount,
+			r.SampledPlayerCount)
 	case r.IsScanned:
 		fmt.Fprintf(table, "check: %s\n", r.Check)
 	default:

@@ -208,6 +208,9 @@ func (r *runner) prepareDataset(ctx context.Context) error {
 	if err := checkKeyNames(ctx, r.db, r.options.Workload.Name); err != nil {
 		return err
 	}
+	if err := r.recordTradedPlayers(ctx); err != nil {
+		return err
+	}
 	return r.auditor.recordStart(ctx)
 }
 
@@ -247,7 +250,7 @@ func (r *runner) gatherAuditData(ctx context.Context) error {
 	}
 	err := r.auditor.recordEnd(ctx)
 	if err == nil && !r.options.SkipScan {
-		err = r.auditor.scanTotals(ctx, r.dataset, &r.options)
+		err = r.auditor.checkDataset(ctx, r.dataset, &r.options)
 	}
 	if err == nil && !r.options.SkipScan {
 		err = r.auditor.checkState(ctx, r.options.Workload.Name)

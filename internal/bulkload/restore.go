@@ -10,14 +10,13 @@ import (
 	"github.com/seqkv/seqkv/internal/progress"
 	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
 const (
 	// partTimeout is how long the parts of a restore wait for each other without progress. Each checks its input first.
 	partTimeout = time.Hour
 	// partPollInterval separates two surveys of the other parts, each of which makes the stores write a checkpoint.
-	partPollInterval = 2 * time.Second
+	partPollInterval = time.Second
 )
 
 // JoinRestore waits until the first part of the restore of the source has begun staging, and then stages ranges.
@@ -40,7 +39,7 @@ func (s *Stager) JoinRestore(ctx context.Context, cluster *client.Client, ranges
 		return nil
 	}
 	hasWaited := false
-	if err := pollUntil(ctx, partTimeout, func() (bool, error) {
+	if err := pollEvery(ctx, s.pollInterval, partTimeout, func() (bool, error) {
 		if err := checkLoad(); err != nil || load.GetPhase() >= pb.BulkLoad_PHASE_STAGING {
 			return false, err
 		} else if !hasWaited {
@@ -79,7 +78,7 @@ func (s *Stager) WaitForAllParts(ctx context.Context, load *pb.BulkLoad, ownRang
 	defer finish()
 	var doneBytes int64
 	lastProgress := time.Now()
-	return pollUntil(ctx, partTimeout, func() (bool, error) {
+	return pollEvery(ctx, max(s.pollInterval, partPollInterval), partTimeout, func() (bool, error) {
 		current, err := s.takeSurvey(ctx, load.Number, allRanges)
 		if err != nil {
 			return false, err
@@ -91,7 +90,6 @@ func (s *Stager) WaitForAllParts(ctx context.Context, load *pb.BulkLoad, ownRang
 			lastProgress = time.Now()
 		}
 		if err = current.checkActivation(lastProgress); err != nil {
-			wakeup.Sleep(ctx, partPollInterval)
 			err = txn.ErrUnavailable.Withf("a part is incomplete: %v", err)
 		}
 		return newBytes > 0, err

@@ -42,6 +42,8 @@ const (
 	minorityTimeout = 3 * txn.SnapshotAge
 	// silenceTimeout is how long a copy may delay the others by not reading, or by sending no keepalive.
 	silenceTimeout = 5 * time.Second
+	// pollIntervalPerStore gives Stager.pollInterval.
+	pollIntervalPerStore = 10 * time.Millisecond
 )
 
 // Stager moves the rows of a Source to the copies of shards.
@@ -50,6 +52,8 @@ type Stager struct {
 	operator *admin.Operator
 	source   *Source
 	options  Options
+	// pollInterval grows with the stores, because each of many loaders asks all of them.
+	pollInterval time.Duration
 }
 
 // Options configures a load.
@@ -67,7 +71,10 @@ type Options struct {
 // NewStager returns a Stager for the cluster of the stores at addresses.
 func NewStager(endpoint *wire.Endpoint, addresses []string, source *Source, options Options) *Stager {
 	options.Concurrency = cmp.Or(options.Concurrency, DefaultConcurrency)
-	return &Stager{endpoint: endpoint, operator: admin.NewOperator(endpoint, addresses), source: source, options: options}
+	return &Stager{
+		endpoint: endpoint, operator: admin.NewOperator(endpoint, addresses), source: source, options: options,
+		pollInterval: max(timing.HeartbeatInterval, time.Duration(len(addresses))*pollIntervalPerStore),
+	}
 }
 
 func (s *Stager) fetchTopology(ctx context.Context) (*clusterpb.Topology, error) {
@@ -86,6 +93,15 @@ func (e permanentError) Unwrap() error { return e.error }
 // pollUntil calls attempt until it returns nil or an error that cannot pass, or until timeout has passed since the start
 // or since it last reported progress.
 func pollUntil(ctx context.Context, timeout time.Duration, attempt func() (hasProgress bool, err error)) error {
+	return pollEvery(ctx, timing.HeartbeatInterval, timeout, attempt)
+}
+
+// pollStores is pollUntil for an attempt whose cost grows with the cluster.
+func (s *Stager) pollStores(ctx context.Context, attempt func() (hasProgress bool, err error)) error {
+	return pollEvery(ctx, s.pollInterval, stallTimeout, attempt)
+}
+
+func pollEvery(ctx context.Context, interval, timeout time.Duration, attempt func() (hasProgress bool, err error)) error {
 	for lastProgress := time.Now(); ; {
 		hasProgress, err := attempt()
 		if hasProgress {
@@ -94,7 +110,7 @@ func pollUntil(ctx context.Context, timeout time.Duration, attempt func() (hasPr
 		isTransient := transport.IsRetryable(err) || errors.Is(err, context.DeadlineExceeded)
 		if _, isPermanent := errors.AsType[permanentError](err); isPermanent || !isTransient || time.Since(lastProgress) > timeout {
 			return err
-		} else if !wakeup.Sleep(ctx, timing.HeartbeatInterval) {
+		} else if !wakeup.Sleep(ctx, interval) {
 			return context.Cause(ctx)
 		}
 	}
@@ -115,7 +131,7 @@ func (s *Stager) SpreadRange(ctx context.Context) error {
 		return err
 	}
 	previousCount := 0
-	return pollUntil(ctx, stallTimeout, func() (bool, error) {
+	return s.pollStores(ctx, func() (bool, error) {
 		layout, err := s.fetchTopology(ctx)
 		if err != nil {
 			return false, err
@@ -146,7 +162,7 @@ func (s *Stager) StageRows(ctx context.Context, load *pb.BulkLoad, checkLoad fun
 // StageRanges is StageRows for the rows of ranges.
 func (s *Stager) StageRanges(ctx context.Context, load *pb.BulkLoad, ranges txn.RangeSet, checkLoad func() error) error {
 	lastProgress := time.Now()
-	return pollUntil(ctx, stallTimeout, func() (bool, error) {
+	return s.pollStores(ctx, func() (bool, error) {
 		current, err := s.takeSurvey(ctx, load.Number, ranges)
 		if err = cmp.Or(err, checkLoad()); err != nil {
 			return false, err

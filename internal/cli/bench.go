@@ -89,6 +89,7 @@ check fails.`,
 	outputPath := flags.String("output", "", "also write the raw data to this file, for 'seqkv bench merge'")
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "write CPU and allocation profiles to this directory")
 	flags.BoolVar(&options.SkipScan, "skip-scan", false, "leave the scan of the whole data set out of the check")
+	flags.BoolVar(&options.ScansAllPlayers, "scan-all", false, "let the check read also the players that have never been online")
 
 	flags.IntVar(&options.WatchCount, "watches", 0,
 		"watch this many players from the nodes and all keys once, check the watches and report their delay")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -75,16 +76,20 @@ func PlanSpread(
 	if !splitEvenly(topology, slices.Concat([][]byte{keyRange.Start}, splitKeys, [][]byte{keyRange.End})) {
 		return nil
 	}
-	var placements []*clusterpb.Placement
+	// Earlier bounds cut the equal shares into unequal shards, so it is the shares that are placed.
+	shares := make([]*clusterpb.Placement, shardCount)
+	for index := range shares {
+		shares[index] = &clusterpb.Placement{}
+	}
+	fillInTurn(topology, shares, processes)
 	for _, shard := range topology.Shards {
 		if ContainsRange(keyRange, GetRange(shard.Extent)) {
-			shard.Placement = &clusterpb.Placement{Leaving: GetHolders(shard.Placement)}
-			placements = append(placements, shard.Placement)
+			share := shares[sort.Search(len(splitKeys), func(index int) bool { return bytes.Compare(splitKeys[index], shard.Extent.Start) > 0 })]
+			shard.Placement = &clusterpb.Placement{
+				Members: slices.Clone(share.Members),
+				Leaving: slices.DeleteFunc(slices.Clone(GetHolders(shard.Placement)), func(name string) bool { return IsMember(share, name) }),
+			}
 		}
-	}
-	fillInTurn(topology, placements, processes)
-	for _, placement := range placements {
-		placement.Leaving = slices.DeleteFunc(placement.Leaving, func(name string) bool { return IsMember(placement, name) })
 	}
 	AssignMembers(topology, isAvailable, isNeverLost, nil)
 	return nil

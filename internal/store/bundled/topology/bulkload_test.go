@@ -65,6 +65,30 @@ func TestSpreadGivesEachUnequalReadGroupOneCopy(t *testing.T) {
 	require.Subset(t, []int{14, 15, 16}, slices.Collect(maps.Values(copyCounts)))
 }
 
+// TestSpreadIsEvenBesideSplitKeys has split keys that are just after every fifth bound of the load.
+func TestSpreadIsEvenBesideSplitKeys(t *testing.T) {
+	request := &clusterpb.InitRequest{HasDedicatedLog: true}
+	for index := 1; index < 200; index++ {
+		request.SplitKeys = append(request.SplitKeys, fmt.Appendf(nil, "p/%05d", index*150))
+	}
+	layout, err := topology.PlanCluster("id", topologytest.NewProcesses(0, 203), request)
+	require.NoError(t, err)
+	spread := newSpreadRequest(2 << 40)
+	require.NoError(t, topology.PlanSpread(layout, spread, 32<<20, topologytest.IsAlwaysLive))
+	require.NoError(t, topology.Validate(layout))
+	cellCounts, index := make(map[string]int), 0
+	for _, key := range spread.SplitKeys {
+		for !topology.GetRange(layout.Shards[index].Extent).Contains(key) {
+			index++
+		}
+		for _, name := range layout.Shards[index].Placement.Members {
+			cellCounts[name]++
+		}
+	}
+	require.Len(t, cellCounts, 200)
+	require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(cellCounts))), len(spread.SplitKeys)*3/200*108/100)
+}
+
 func TestLeavingCopiesStayUntilTheMembersHaveAppliedTheActivation(t *testing.T) {
 	layout := topologytest.NewMovingTopology(t)
 	isSettled := func(load *pb.BulkLoad, appliedSequence uint64) bool {
