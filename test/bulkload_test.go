@@ -124,9 +124,13 @@ func TestRestoreOfBulkLoad(t *testing.T) {
 	t.Parallel()
 	source := startSpreadingCluster(t)
 	directory, path := filepath.Join(source.GetDirectory(), "archive"), filepath.Join(source.GetDirectory(), "backup")
-	startArchiver(t, source, directory, "24h")
+	killArchiver := startArchiver(t, source, directory, "24h")
 	waitForArchivedVersion(t, source, directory, commit(t, source.Clients[0], newPut("before", "")).Version)
-	loadPlayers(t, source, "--interrupt-feeds")
+	loadPlayers(t, source, "--interrupt-feeds", "--part", "1/2")
+	// A running archiver could take its next base at the very version of the activation, which leaves no gap.
+	killArchiver()
+	loadPlayers(t, source, "--part", "2/2")
+	startArchiver(t, source, directory, "24h")
 	deadline := time.Now().Add(time.Hour).UnixMicro()
 	var outcome *seqkv.Outcome
 	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) (err error) {

@@ -115,7 +115,9 @@ func (c *Cluster) recordRestoredState() {
 	// Without parts, the rows go through the log.
 	partCount := pickOne(0, 0, 1, 3)
 	for index := range max(partCount, 1) {
-		parts.Go(func() error { return c.restorePart(ctx, plan.Target.Version, bulkload.Part{Index: index, Count: partCount}) })
+		parts.Go(func() error {
+			return c.restorePart(ctx, plan.Target.Version, bulkload.Part{Index: index, Count: partCount})
+		})
 	}
 	if err := parts.Wait(); err != nil {
 		c.failf("archive: restore of %s failed: %v", plan.Target, err)
