@@ -22,8 +22,8 @@ type candidacy struct {
 // newOrigin returns an odd number, which no relay gives to an entry.
 func newOrigin() uint64 { return rand.Uint64() | 1 }
 
-// newCandidacy sets config.Publish, and also calls config.OnSequencing, unless it is nil. The caller
-// calls SetCandidate before the first offer.
+// newCandidacy sets config.Publish and config.Holder, and also calls config.OnSequencing, unless it is nil. The
+// caller calls SetCandidate before the first offer.
 func newCandidacy(endpoint *wire.Endpoint, origin uint64, config sequencer.Config) *candidacy {
 	c := &candidacy{}
 	stages := activity.NewStageMeter(endpoint.Name, machine.StageSeconds)
@@ -33,7 +33,7 @@ func newCandidacy(endpoint *wire.Endpoint, origin uint64, config sequencer.Confi
 		}
 	})
 	onSequencing := config.OnSequencing
-	config.Publish = c.publisher.Publish
+	config.Publish, config.Holder = c.publisher.Publish, c.publisher
 	config.OnSequencing = func(isActive bool) {
 		if onSequencing != nil {
 			onSequencing(isActive)

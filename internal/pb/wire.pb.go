@@ -1362,7 +1362,10 @@ type Batch struct {
 	// version, which has no outcome.
 	BulkLoad *BulkLoad `protobuf:"bytes,60,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
 	// Only in the batches of a standby cluster, which decide no entry.
-	Replicated    *ReplicatedChanges `protobuf:"bytes,70,opt,name=replicated,proto3" json:"replicated,omitempty"`
+	Replicated *ReplicatedChanges `protobuf:"bytes,70,opt,name=replicated,proto3" json:"replicated,omitempty"`
+	// The store.GetRelayTag of each relay that holds verdicts of this batch, to which followers report its commit. It is
+	// set from cluster version 6.
+	RelayTags     []uint32 `protobuf:"fixed32,80,rep,packed,name=relay_tags,json=relayTags,proto3" json:"relay_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1533,6 +1536,13 @@ func (x *Batch) GetBulkLoad() *BulkLoad {
 func (x *Batch) GetReplicated() *ReplicatedChanges {
 	if x != nil {
 		return x.Replicated
+	}
+	return nil
+}
+
+func (x *Batch) GetRelayTags() []uint32 {
+	if x != nil {
+		return x.RelayTags
 	}
 	return nil
 }
@@ -3677,7 +3687,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x122\n" +
-	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\xb9\x06\n" +
+	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\xd8\x06\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -3702,7 +3712,9 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\x12@\n" +
 	"\n" +
 	"replicated\x18F \x01(\v2 .seqkv.wire.v1.ReplicatedChangesR\n" +
-	"replicatedJ\x04\b\f\x10\rR\fwrite_filter\"\\\n" +
+	"replicated\x12\x1d\n" +
+	"\n" +
+	"relay_tags\x18P \x03(\aR\trelayTagsJ\x04\b\f\x10\rR\fwrite_filter\"\\\n" +
 	"\tAddExpiry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +

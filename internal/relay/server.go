@@ -143,6 +143,9 @@ func (s *Server) Run(ctx context.Context) {
 	} else {
 		defer s.sources.Close()
 	}
+	if reporter, ok := s.backend.(store.CommitReporter); ok {
+		tasks.Go(func() { reporter.ReportCommits(ctx, s.reportCommit) })
+	}
 	tasks.Go(func() { s.measureQueues(ctx) })
 	tasks.Go(func() { s.activity.Run(ctx) })
 	for _, loop := range s.loops {

@@ -18,7 +18,7 @@ import (
 func (s *session) handleStoreFrame(frame wire.Frame) error {
 	backend := s.server.store
 	switch frame.Type {
-	case store.TypeAnnounce, store.TypePublish, store.TypeForward:
+	case store.TypeAnnounce, store.TypePublish, store.TypeForward, store.TypeHold, store.TypeCommitted:
 		return s.server.handleSequencerFrame(s.conn, frame)
 	case store.TypeUpdate:
 		update := &pb.Update{}

@@ -42,6 +42,10 @@ func (s *Server) handleSequencerFrame(conn *wire.Conn, frame wire.Frame) error {
 		}), nil)
 	case store.TypePublish:
 		s.activity.ObserveVerdicts(s.verdicts.HandleVerdicts(conn, frame))
+	case store.TypeHold:
+		s.activity.ObserveVerdicts(s.verdicts.HandleHold(conn, frame))
+	case store.TypeCommitted:
+		s.activity.ObserveVerdicts(s.verdicts.HandleCommitted(conn, frame))
 	case store.TypeForward:
 		s.hosts.ForwardVerdicts(conn, frame)
 	case store.TypeTop:
@@ -54,6 +58,14 @@ func (s *Server) handleSequencerFrame(conn *wire.Conn, frame wire.Frame) error {
 		return conn.ReportMalformed(frame, errors.New("unknown frame type"))
 	}
 	return nil
+}
+
+// reportCommit passes a commit of this process's replica to the other relays, and to this one.
+func (s *Server) reportCommit(report store.CommitReport) {
+	if s.local != nil {
+		s.local.GetPublisher().ReportCommit(report)
+	}
+	s.activity.ObserveVerdicts(s.verdicts.ObserveCommit(report.Position))
 }
 
 // fetchTop returns the report of this process, which includes the sequencer's stages and the relays that it counts.

@@ -33,6 +33,8 @@ type Config struct {
 	OpenLog func() Log
 	// Publish pushes durable verdicts. It must not block or retain its argument.
 	Publish func([]store.Verdict)
+	// Holder may be nil.
+	Holder VerdictHolder
 	// OnSequencing, if not nil, is called before the node claims a lease slot, and when it has none.
 	OnSequencing func(active bool)
 	// MeasureLossRate, if not nil, returns the share of this node's recent packets that were lost.

@@ -87,6 +87,10 @@ const (
 	TypeArchiverProgress
 	// TypeForward is TypePublish for the relays of hosts, with whole origins. It needs protocol version 6.
 	TypeForward
+	// TypeHold is a CommitPosition and the body of a TypePublish, whose verdicts are durable only once that batch is
+	// committed. TypeCommitted is a committed CommitPosition. Neither is answered, and both need protocol version 6.
+	TypeHold
+	TypeCommitted
 )
 
 // ErrNotJoined is the cause of a NewNotJoinedError of this process.

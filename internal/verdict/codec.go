@@ -1,7 +1,8 @@
 // Package verdict implements the path on which the sequencer pushes outcomes to nodes.
 //
 // The sequencer's Publisher sends one frame per batch to the Relay of each store process, which passes
-// each verdict on to the connection that enqueued the entry.
+// each verdict on to the connection that enqueued the entry. Where it can, it does so before the batch is
+// committed, and the Relay holds the verdicts until then.
 package verdict
 
 import (

@@ -12,7 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// Nobody dials a game host. Its relay dials the store processes of the holder, of the standby and of the leader of the
+// Nobody dials a game host. Its relay dials the store processes of the holder, of the standby and of the
 // commit log, and the Publisher of each then uses that connection like one that it has dialed. A holder outside the
 // stores has the leader forward its verdicts. The leader alone adds the reports of these relays to its own, so that
 // each counts once. See journal/host-relay.md.
@@ -34,10 +34,14 @@ func NewHostLinks(endpoint *wire.Endpoint, serve func(*wire.Conn)) *LinkSet {
 // ListSources returns the addresses for the result of NewHostLinks. Some may be empty or equal.
 func ListSources(view *pb.View) []string {
 	state := view.GetState()
-	return []string{
+	addresses := []string{
 		state.GetHolder().GetCandidate().GetAddress(), state.GetStandby().GetCandidate().GetAddress(),
 		getLeaderAddress(view),
 	}
+	if hasEarlyReports(view) {
+		return append(addresses, view.LogAddresses...)
+	}
+	return addresses
 }
 
 func getLeaderAddress(view *pb.View) string {

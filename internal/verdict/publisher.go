@@ -29,12 +29,15 @@ const (
 )
 
 // Publisher is the sequencer's part of the verdict path. It pushes one frame per batch on each link to a relay. While
-// its node is the holder or the standby, it dials every store process. The relays of hosts dial it: see hosts.go.
+// its node is the holder or the standby, or its process reports commits, it dials every store process.
+// The relays of hosts dial it: see hosts.go.
 type Publisher struct {
 	endpoint  *wire.Endpoint
 	origin    uint64
 	getStatus func() *pb.SequencerStatus
 	stores    *LinkSet
+	// isReporting says that this process has a replica of a commit log whose followers report commits.
+	isReporting atomic.Bool
 
 	mutex    sync.Mutex
 	isActive bool
@@ -45,6 +48,8 @@ type Publisher struct {
 	leaderAddress string
 	// forwardingLink, which may be nil, takes the verdicts for the relays that have no link.
 	forwardingLink *relayLink
+	// isFlushScheduled says that a timer will call flushReports.
+	isFlushScheduled bool
 
 	// statusMutex guards status, which is immutable, and the time at which that was computed.
 	statusMutex sync.Mutex
@@ -60,6 +65,7 @@ type relayLink struct {
 	// These are guarded by Publisher.mutex.
 	published, forwarded wire.Frame
 	lossCount            uint64
+	holdState
 }
 
 func (l *relayLink) isHost() bool { return l.address == "" }
@@ -76,6 +82,7 @@ func (p *Publisher) ObserveView(view *pb.View) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.addresses, p.logAddresses, p.leaderAddress = store.ListAddresses(view), view.LogAddresses, getLeaderAddress(view)
+	p.isReporting.Store(hasEarlyReports(view) && slices.Contains(p.logAddresses, p.endpoint.Address))
 	p.selectForwardingLink()
 	p.reconcileLinks()
 }
@@ -96,7 +103,7 @@ func (p *Publisher) Close() {
 
 // reconcileLinks requires p.mutex.
 func (p *Publisher) reconcileLinks() {
-	if p.isActive {
+	if p.isActive || p.isReporting.Load() {
 		p.stores.SetAddresses(p.addresses)
 	} else {
 		p.stores.SetAddresses(nil)
@@ -108,8 +115,20 @@ func (p *Publisher) reconcileLinks() {
 func (p *Publisher) Publish(verdicts []store.Verdict) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.publishLocked(verdicts)
+}
+
+// findLink returns the link to the relay of verdict, or nil. It requires p.mutex.
+func (p *Publisher) findLink(verdict store.Verdict) *relayLink {
+	if verdict.Origin&1 != 0 {
+		return nil
+	}
+	return p.relays[verdict.Origin&^subscriptionMask]
+}
+
+func (p *Publisher) publishLocked(verdicts []store.Verdict) {
 	for _, verdict := range verdicts {
-		link, frameType := p.relays[verdict.Origin&^subscriptionMask], store.TypePublish
+		link, frameType := p.findLink(verdict), store.TypePublish
 		if link == nil {
 			link, frameType = p.forwardingLink, store.TypeForward
 		}
@@ -139,9 +158,11 @@ func (l *relayLink) sendFrame(frame *wire.Frame) {
 	if len(frame.Body) == 0 {
 		return
 	}
-	if l.GetBacklogBytes() > maxBacklogBytes {
+	// Hold has checked the backlog, because a loss before the commit would send the nodes to the store too early.
+	if frame.Type != store.TypeHold && l.GetBacklogBytes() > maxBacklogBytes {
 		l.lossCount++
 	} else {
+		l.reportTime = time.Time{}
 		l.Send(*frame, nil)
 	}
 	frame.Body = resetBody(frame.Body)

@@ -40,14 +40,17 @@ type Relay struct {
 	announced linkState
 	// changeCount counts the changes of announced.
 	changeCount uint64
+	// committed is the last reported batch. Its verdicts may not have arrived yet.
+	committed store.CommitPosition
 }
 
 // relaySource is the link from one Publisher.
 type relaySource struct {
 	announcement *pb.Announcement
 	lastReceive  time.Time
-	// malformedCount is the number of frames of verdicts that could not be parsed.
+	// malformedCount is the number of frames of verdicts that could not be parsed or held.
 	malformedCount uint64
+	held           heldFrames
 }
 
 // linkState changes whenever verdicts may have been missed. It is zero without a link to the holder.
@@ -114,7 +117,14 @@ func (r *Relay) HandleAnnouncement(conn *wire.Conn, announcement *pb.Announcemen
 // HandleVerdicts passes on the verdicts of a store.TypePublish frame. They are durable, so it does
 // not matter whether their sender still holds the lease. It returns them, and they alias frame.
 func (r *Relay) HandleVerdicts(conn *wire.Conn, frame wire.Frame) []store.Verdict {
-	verdicts := r.receiveVerdicts(conn, frame)
+	return r.deliverVerdicts(r.receiveVerdicts(conn, frame))
+}
+
+// deliverVerdicts completes the origins of verdicts, which are durable, passes them on and returns them.
+func (r *Relay) deliverVerdicts(verdicts []store.Verdict) []store.Verdict {
+	if len(verdicts) == 0 {
+		return nil
+	}
 	for index := range verdicts {
 		verdicts[index].Origin = r.id | verdicts[index].Origin&subscriptionMask
 	}

@@ -47,6 +47,10 @@ func (f *relayFixture) serveConnection(conn *wire.Conn) {
 			f.origins <- f.Subscribe(conn)
 		case store.TypePublish:
 			f.HandleVerdicts(conn, frame)
+		case store.TypeHold:
+			f.HandleHold(conn, frame)
+		case store.TypeCommitted:
+			f.HandleCommitted(conn, frame)
 		case store.TypeAnnounce:
 			announcement := &pb.Announcement{}
 			err := conn.Parse(frame, announcement)

@@ -32,6 +32,8 @@ type pendingBatch struct {
 	*resolver.Batch
 	spans []*pb.Span
 	guard *pb.Guard
+	// releaseVerdicts is set once the batch is resolved.
+	releaseVerdicts func()
 	prefetchProgress
 	// waitingCount and readyCount are the last result of Resolver.CountWaiting.
 	waitingCount, readyCount int
@@ -175,6 +177,7 @@ func (m *Machine) resolveBatch() {
 	}
 	b.stageStart = m.now.Monotonic
 	m.resolvedCount++
+	b.releaseVerdicts = m.holdVerdicts(write, b.Verdicts)
 	m.environment.Commit(write)
 	m.observeJobs(b.Batch, write)
 	windowBytes.Set(float64(m.resolver.GetWindowBytes()))
@@ -191,7 +194,7 @@ func (e CommitEvent) applyTo(m *Machine) {
 	// The store applies batches in order, so the earlier ones are durable too.
 	for m.acknowledgedSequence < e.Sequence {
 		b := m.batches[0]
-		m.publish(b.Verdicts)
+		b.releaseVerdicts()
 		countEntries(b.Batch)
 		if b.Len() > 0 {
 			m.pacer.ObserveRoundTrip(m.now.Monotonic - b.stageStart)

@@ -49,7 +49,8 @@ type Replica struct {
 	// Log is set before the replica is visible to anything but its consensus.StateMachine methods.
 	Log *consensus.Log
 	// stop ends the goroutine that manages the membership.
-	stop context.CancelFunc
+	stop          context.CancelFunc
+	commitReports *commitReports
 
 	applied waitlist.List
 	// appliedTerm is the term of the last applied entry.
@@ -210,6 +211,7 @@ func (r *Replica) applyRecord(entry consensus.Entry, message any) (*pb.State, er
 		isApplied, err := store.ApplyBatch(r.state, message)
 		if isApplied {
 			r.batches.add(logIndex, data, r.time, r.state.Version)
+			r.commitReports.addBatch(r.state, message)
 		}
 		return nil, err
 	case *pb.Update:

@@ -85,10 +85,13 @@ type Set struct {
 	needsCheckpoint, isIndexFull atomic.Bool
 	// unreadableSince is set for each log that was unreadable at the last attempt to open it.
 	unreadableSince [store.MaxPartitions]atomic.Pointer[time.Time]
+	commitReports   commitReports
 }
 
 // NewSet returns an empty Set.
-func NewSet(config Config) *Set { return &Set{config: config, name: config.Endpoint.Name} }
+func NewSet(config Config) *Set {
+	return &Set{config: config, name: config.Endpoint.Name, commitReports: commitReports{isDue: make(chan struct{}, 1)}}
+}
 
 // GetReplica returns nil if this process has no replica of partition.
 func (s *Set) GetReplica(partition uint32) *Replica {
@@ -167,7 +170,7 @@ func (s *Set) openReplica(ctx context.Context, partition uint32, layout *cluster
 		seeds = nil
 	}
 	local := &Replica{
-		config: &s.config, partition: partition,
+		config: &s.config, partition: partition, commitReports: &s.commitReports,
 		seriesTurn: make(chan struct{}, 1), unappliedSlots: make(chan struct{}, maxUnappliedCount),
 	}
 	local.Log, err = consensus.Open(consensus.Config{
