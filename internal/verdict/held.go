@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -13,6 +14,13 @@ import (
 
 // maxHeldBytes limits the verdicts that a relay holds for one link. It treats further ones as lost.
 const maxHeldBytes = 64 << 20
+
+var (
+	heldVerdicts = metrics.NewCounter("seqkv_relay_held_verdicts_total",
+		"Verdicts that this relay received before the sequencer knew that their batch was committed.")
+	lateReleases = metrics.NewCounter("seqkv_relay_late_releases_total",
+		"Held verdicts whose commit the sequencer reported before any replica.")
+)
 
 // heldFrame has the verdicts of one store.TypeHold frame.
 type heldFrame struct {
@@ -64,6 +72,7 @@ func (r *Relay) HandleHold(conn *wire.Conn, frame wire.Frame) []store.Verdict {
 	if held.verdicts, err = decodePublication(bytes.Clone(reader.ReadFixed(uint64(reader.Len())))); reader.Failed() {
 		err = errors.New("body has no position")
 	}
+	heldVerdicts.Add(float64(len(held.verdicts)))
 	if err != nil {
 		_ = conn.ReportMalformed(frame, err)
 	}
@@ -90,17 +99,25 @@ func (r *Relay) HandleCommitted(conn *wire.Conn, frame wire.Frame) []store.Verdi
 		_ = conn.ReportMalformed(frame, errors.New("body is no position"))
 		return nil
 	}
-	return r.ObserveCommit(position)
+	return r.observeCommit(position, conn)
 }
 
 // ObserveCommit passes on the held verdicts of the batches that position, which is committed, includes. It returns them.
-func (r *Relay) ObserveCommit(position store.CommitPosition) (verdicts []store.Verdict) {
+func (r *Relay) ObserveCommit(position store.CommitPosition) []store.Verdict {
+	return r.observeCommit(position, nil)
+}
+
+// observeCommit takes the link of the report, or nil.
+func (r *Relay) observeCommit(position store.CommitPosition, reporter *wire.Conn) (verdicts []store.Verdict) {
 	r.mutex.Lock()
 	if !r.committed.Includes(position) {
 		r.committed = position
 	}
-	for _, source := range r.sources {
-		verdicts = source.held.takeCommitted(position, verdicts)
+	for conn, source := range r.sources {
+		previousCount := len(verdicts)
+		if verdicts = source.held.takeCommitted(position, verdicts); conn == reporter {
+			lateReleases.Add(float64(len(verdicts) - previousCount))
+		}
 	}
 	r.mutex.Unlock()
 	return r.deliverVerdicts(verdicts)
