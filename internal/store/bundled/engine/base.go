@@ -2,10 +2,12 @@ package engine
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/store/bundled/tableindex"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
@@ -17,8 +19,10 @@ type baseSnapshot struct {
 	// sequence is that of the last batch in the checkpoint.
 	sequence uint64
 	bulk     *BulkState
-	data     *pebble.Snapshot
+	data     *tableindex.Snapshot
 }
+
+func (e *Engine) newDataSnapshot() *tableindex.Snapshot { return e.tables.NewSnapshot(e.db) }
 
 // advanceBase makes next the base, unless a concurrent call has installed a later one.
 func (e *Engine) advanceBase(next *baseSnapshot) {
@@ -32,78 +36,54 @@ func (e *Engine) advanceBase(next *baseSnapshot) {
 	wakeup.Notify(e.evictionSignal)
 }
 
-// storedReader reads one keyspace of a Pebble snapshot with one iterator.
+// storedReader reads one keyspace of a Pebble snapshot.
 type storedReader struct {
 	keyspace keyspace
+	// iterator is nil until a reader of openForMiss needs it.
 	iterator *pebble.Iterator
 	// engine and base are set if the snapshot is a base.
 	engine            *Engine
 	base              *baseSnapshot
 	lower, upper      []byte
 	ignoresTombstones bool
-	// isSequential is set for ascending ranges that are close to each other. Each change of the prefix filter
-	// would discard the blocks that the iterator has read.
-	isSequential bool
-	// filter is that of the iterator, if its prefix is not empty.
-	filter prefixFilter
+	// usesIndex makes readWindow try view first.
+	usesIndex bool
+	view      tableindex.View
 }
 
-func newStoredReader(data *pebble.Snapshot, space keyspace) (*storedReader, error) {
+// newStoredReader requires that data stays open.
+func newStoredReader(data *tableindex.Snapshot, space keyspace) (*storedReader, error) {
 	iterator, err := data.NewIter(nil)
-	return &storedReader{keyspace: space, iterator: iterator}, err
+	return &storedReader{keyspace: space, iterator: iterator, view: data.GetView()}, err
 }
 
 // openBase returns a reader for the current base. It must be called after the cache miss that it
 // serves, because eviction may have removed rows that an earlier base does not have.
 func (e *Engine) openBase(space keyspace) (*storedReader, error) {
-	return e.openBaseFor(space, nil, rowcache.MaxKey)
+	reader := &storedReader{keyspace: space, engine: e}
+	return reader, reader.openIterator()
 }
 
-// openBaseFor is openBase for a reader whose first read is of [start, end). Pebble builds an iterator again after each
-// change of its filter.
-func (e *Engine) openBaseFor(space keyspace, start, end []byte) (reader *storedReader, err error) {
+// openIterator moves r to the current base.
+func (r *storedReader) openIterator() (err error) {
 	growStack(0)
-	reader = &storedReader{keyspace: space, engine: e}
-	reader.lower, reader.upper = space.appendKey(nil, start), space.appendEnd(nil, end)
-	reader.updateFilter()
-	e.baseMutex.RLock()
-	defer e.baseMutex.RUnlock()
-	reader.base = e.base.Load()
-	reader.iterator, err = reader.base.data.NewIter(reader.getOptions())
-	return reader, err
+	r.engine.baseMutex.RLock()
+	defer r.engine.baseMutex.RUnlock()
+	r.base = r.engine.base.Load()
+	r.view = r.base.data.GetView()
+	r.iterator, err = r.base.data.NewIter(nil)
+	return err
 }
 
-func (r *storedReader) close() { _ = r.iterator.Close() }
-
-// applyBounds limits the iterator to [r.lower, r.upper), and to the tables that may have keys there.
-func (r *storedReader) applyBounds() {
-	if r.updateFilter() {
-		r.iterator.SetOptions(r.getOptions())
-	} else {
-		r.iterator.SetBounds(r.lower, r.upper)
+func (r *storedReader) close() {
+	if r.iterator != nil {
+		_ = r.iterator.Close()
 	}
+	r.iterator, r.view = nil, tableindex.View{}
 }
 
-// updateFilter sets the filter for [r.lower, r.upper), and reports whether that has changed it.
-func (r *storedReader) updateFilter() bool {
-	var prefix []byte
-	if r.keyspace == rowKeyspace && !r.isSequential {
-		prefix = findFilteredPrefix(r.lower, r.upper)
-	}
-	if bytes.Equal(prefix, r.filter.prefix) {
-		return false
-	}
-	r.filter.prefix = append(r.filter.prefix[:0], prefix...)
-	return true
-}
-
-func (r *storedReader) getOptions() *pebble.IterOptions {
-	options := &pebble.IterOptions{LowerBound: r.lower, UpperBound: r.upper}
-	if len(r.filter.prefix) > 0 {
-		// Pebble appends a filter of its own.
-		options.PointKeyFilters = append(make([]pebble.BlockPropertyFilter, 0, 2), &r.filter)
-	}
-	return options
+func (r *storedReader) setBounds(start, end []byte) {
+	r.lower, r.upper = r.keyspace.appendKey(r.lower[:0], start), r.keyspace.appendEnd(r.upper[:0], end)
 }
 
 // iterate calls visit for the rows in [start, end) until it returns false.
@@ -115,8 +95,13 @@ func (r *storedReader) iterate(
 	if !rowcache.IsBelow(start, end) {
 		return nil
 	}
-	r.lower, r.upper = r.keyspace.appendKey(r.lower[:0], start), r.keyspace.appendEnd(r.upper[:0], end)
-	r.applyBounds()
+	if r.iterator == nil {
+		if err := r.openIterator(); err != nil {
+			return err
+		}
+	}
+	r.setBounds(start, end)
+	r.iterator.SetBounds(r.lower, r.upper)
 	first, next := r.iterator.First, r.iterator.Next
 	if reverse {
 		first, next = r.iterator.Last, r.iterator.Prev
@@ -151,27 +136,9 @@ func (r *storedReader) reportTombstones(start, end []byte, reverse bool) {
 	r.engine.reportTombstones(getKeyInRun(key, start, end, reverse), tombstonesInPebble)
 }
 
-// get returns VersionAbsent for a missing key. The value is valid until the next call.
-func (r *storedReader) get(key []byte) (version uint64, value []byte, err error) {
-	r.lower = r.keyspace.appendKey(r.lower[:0], key)
-	// The bounds keep Pebble from opening the next table of each level that has none for key.
-	r.upper = append(append(r.upper[:0], r.lower...), 0)
-	r.applyBounds()
-	if !r.iterator.SeekPrefixGE(r.lower) {
-		return rowcache.VersionAbsent, nil, r.iterator.Error()
-	}
-	return decodeStoredValue(r.iterator.Value())
-}
-
 // readKey fills w with key alone.
 func (r *storedReader) readKey(w *rowcache.Window, key []byte) error {
-	w.Reset()
-	w.Start, w.End = key, rowcache.GetSuccessor(key)
-	version, value, err := r.get(key)
-	if version != rowcache.VersionAbsent {
-		w.Append(key, value, version)
-	}
-	return err
+	return r.readWindow(w, key, rowcache.GetSuccessor(key), false, 1, math.MaxInt)
 }
 
 // readWindow fills w from one end of [start, end). It stops after maxRows rows or once it has
@@ -179,6 +146,13 @@ func (r *storedReader) readKey(w *rowcache.Window, key []byte) error {
 func (r *storedReader) readWindow(w *rowcache.Window, start, end []byte, reverse bool, maxRows, maxBytes int) error {
 	w.Reset()
 	w.Start, w.End = start, end
+	if r.usesIndex && rowcache.IsBelow(start, end) {
+		if r.readIndexedWindow(w, start, end, reverse, maxRows, maxBytes) {
+			return nil
+		}
+		w.Reset()
+		w.End = end
+	}
 	return r.iterate(start, end, reverse, func(key, value []byte, version uint64) bool {
 		switch {
 		case w.GetRowCount() < maxRows && w.GetByteCount() < maxBytes:

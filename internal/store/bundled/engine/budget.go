@@ -15,7 +15,8 @@ import (
 // Shares of Options.MemoryBytes. The rest is for the directory, Pebble's buffers and fragmentation.
 const (
 	poolPercent       = 80
-	blockCachePercent = 6
+	blockCachePercent = 3
+	tableIndexPercent = 10
 	// minPoolBytes is more than remains in use after everything has been evicted.
 	minPoolBytes = 32 * rowcache.PageBytes
 )

@@ -24,6 +24,7 @@ func (b *RunBuilder) AddRow(row *pb.Row) error {
 		// These are the options of Pebble's last level.
 		b.writer = sstable.NewWriter(&b.table, sstable.WriterOptions{
 			TableFormat: sstable.TableFormatPebblev4, BlockSize: blockBytes, Compression: sstable.SnappyCompression,
+			FilterPolicy: getFilterPolicy(firstLargeLevel),
 		})
 	}
 	if row.ExpireTime != 0 {

@@ -9,8 +9,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/seqkv/seqkv/internal/store/bundled/tableindex"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
@@ -28,7 +27,7 @@ type checkpointRequest struct {
 
 	// done is closed when data and err are set.
 	done chan struct{}
-	data *pebble.Snapshot
+	data *tableindex.Snapshot
 	err  error
 }
 
@@ -162,7 +161,7 @@ func (e *Engine) serveCheckpointRequest(request *checkpointRequest) {
 		e.isDiskFull.Store(errors.Is(request.err, txn.ErrDiskFull))
 	}
 	if request.err == nil && request.isExport {
-		request.data = e.db.NewSnapshot()
+		request.data = e.newDataSnapshot()
 	}
 	s.pins.Add(-1)
 	h.mutex.Lock()
@@ -204,7 +203,7 @@ func (e *Engine) makeCheckpoint(s *snapshot) error {
 		return e.reportError(err)
 	}
 	e.durableStamp = s.stamp
-	checkpoint, h := &baseSnapshot{stamp: s.stamp, sequence: s.Sequence, bulk: s.Bulk, data: e.db.NewSnapshot()}, &e.history
+	checkpoint, h := &baseSnapshot{stamp: s.stamp, sequence: s.Sequence, bulk: s.Bulk, data: e.newDataSnapshot()}, &e.history
 	h.mutex.Lock()
 	h.durable, h.dirtySince = s.Position, s.supersededAt
 	if e.expiresAtCheckpoints.Load() {

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/time/rate"
 
@@ -21,10 +20,7 @@ import (
 
 // The settings that depend on the size of a store are measured in journal/storage-at-scale.md.
 const (
-	// From firstUnfilteredLevel on, a level can be too large for its filters to stay in the block cache.
-	// A read that misses a filter loads all of it, which is 70 times the size of the block that it saves.
-	firstUnfilteredLevel = 4
-	blockBytes           = 8 << 10
+	blockBytes = 8 << 10
 	// maxManifestBytes bounds the history that Open replays.
 	maxManifestBytes = 4 << 20
 	// warmingBlockCacheBytes is the block cache while the row cache is loaded. That reads each block once, so a
@@ -60,6 +56,7 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 		return err
 	}
 	e.fs = &pacedFS{FS: e.options.FS, engine: e, limiter: rate.NewLimiter(writeBytesPerSecond, bytesPerSync)}
+	e.tables = e.newTableIndex()
 	options := &pebble.Options{
 		FS:                         e.fs,
 		Logger:                     pebbleLogger{e.options.Logger},
@@ -72,10 +69,9 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 		L0CompactionThreshold:      compactionSublevels,
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              e.options.getBaseLevelBytes(),
-		MaxOpenFiles:               getMaxOpenTables(platform.GetOpenFileLimit()),
+		MaxOpenFiles:               getMaxOpenTables(platform.GetOpenFileLimit()) / 2,
 		MaxManifestFileSize:        maxManifestBytes,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
-		BlockPropertyCollectors:    []func() pebble.BlockPropertyCollector{e.newPrefixCollector},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				_ = e.reportError(newDamageError(info.Path, info.Details))
@@ -96,11 +92,8 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize:    blockBytes,
 			Compression:  func() *sstable.CompressionProfile { return sstable.SnappyCompression },
-			FilterPolicy: bloom.FilterPolicy(10),
+			FilterPolicy: getFilterPolicy(level),
 		}
-	}
-	for level := firstUnfilteredLevel; level < len(options.Levels); level++ {
-		options.Levels[level].FilterPolicy = pebble.NoFilterPolicy
 	}
 	// Row blocks take 40% less CPU to write than columnar blocks, and are smaller here.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/store/bundled/tableindex"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -57,8 +58,6 @@ type Options struct {
 	tableBytes uint64
 	// isUnpaced lets benchmarks write at the speed of the disk.
 	isUnpaced bool
-	// hasAllFilters gives the small tables of tests a prefix filter.
-	hasAllFilters bool
 	// hasAllImages makes every checkpoint of a test save rows.
 	hasAllImages bool
 }
@@ -88,6 +87,8 @@ type Engine struct {
 	fs            vfs.FS
 	db            *pebble.DB
 	pebbleOptions *pebble.Options
+	tables        *tableindex.Index
+	pageAdmission *pageAdmission
 	compactions   compactionTracker
 	sublevelCount atomic.Int64
 	missCapacity  int64
@@ -184,6 +185,7 @@ func OpenContext(ctx context.Context, options Options) (*Engine, error) {
 		tombstoneHints: make(chan tombstoneHint, maxTombstoneHints), missCapacity: getMissCapacity(),
 		cacheListSignal: make(chan struct{}, 1), loadedRanges: make(chan txn.Range, maxLoadedRanges),
 	}
+	e.pageAdmission = newPageAdmission(e.poolBytes)
 	e.missLimiter = semaphore.NewWeighted(e.missCapacity)
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
 	if err := e.open(ctx); err != nil {
@@ -217,7 +219,7 @@ func (e *Engine) open(ctx context.Context) error {
 	e.history.snapshots, e.history.durable = []*snapshot{{Position: position}}, position
 	e.history.exportHorizons = map[*Export]int64{}
 	e.firstPartition.Store(new(getPartition(encodeIDBound(position.Horizon))))
-	e.base.Store(&baseSnapshot{sequence: position.Sequence, bulk: position.Bulk, data: e.db.NewSnapshot()})
+	e.base.Store(&baseSnapshot{sequence: position.Sequence, bulk: position.Bulk, data: e.newDataSnapshot()})
 	e.latestBulk.Store(position.Bulk)
 	budgetGauge.Set(float64(e.poolBytes))
 	e.isOpen.Store(true)
@@ -229,6 +231,7 @@ func (e *Engine) open(ctx context.Context) error {
 	e.users.Go(e.runCheckpoints)
 	e.users.Go(e.runEviction)
 	e.users.Go(e.watchDatabase)
+	e.users.Go(func() { e.tables.RunLoader(e.lifetime) })
 	e.users.Go(e.runForcedCompactions)
 	e.users.Go(e.runTombstoneMerges)
 	e.users.Go(e.runDeadlineSweeps)
@@ -276,5 +279,6 @@ func (e *Engine) Close() error {
 	}
 	_ = e.base.Load().data.Close()
 	e.cache.Close()
+	e.tables.Close()
 	return e.db.Close()
 }

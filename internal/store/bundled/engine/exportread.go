@@ -63,12 +63,15 @@ func (x *Export) pinInMemory() bool {
 
 func readStoredValues(stored *storedReader, request *pb.ReadRequest, bulk *BulkState) (values []byte, err error) {
 	remainingBytes := store.GetByteLimit(request, txn.MaxReadBytes)
+	var w rowcache.Window
+	stored.usesIndex = true
 	for _, key := range request.Keys {
-		version, value, err := stored.get(key)
-		if err != nil {
+		if err := stored.readKey(&w, key); err != nil {
 			return nil, err
-		} else if bulk.isHidden(key) {
-			version, value = rowcache.VersionAbsent, nil
+		}
+		version, value := uint64(rowcache.VersionAbsent), []byte(nil)
+		if w.GetRowCount() > 0 && !bulk.isHidden(key) {
+			version, value = w.GetVersion(0), w.GetValue(0)
 		}
 		remainingBytes -= len(value)
 		if remainingBytes < 0 {

@@ -105,7 +105,7 @@ func (e *Engine) loadImage(c catalog, index int, base *baseSnapshot) error {
 		return errors.Join(txn.ErrMalformed.Withf("image %s has no ranges", c.tables[index].name), iterator.Close())
 	}
 	w := e.newWarmer(e.lifetime, evictionStopPercent)
-	w.reader = &storedReader{keyspace: rowKeyspace, iterator: iterator, base: base, isSequential: true}
+	w.reader = &storedReader{keyspace: rowKeyspace, iterator: iterator, base: base}
 	return w.loadPage(bytes.Clone(iterator.Value()), func(cached *rowcache.CachedRange) bool {
 		return cached.IsAccessed || !e.isUsageAbove(warmPercent)
 	})

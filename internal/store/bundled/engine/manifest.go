@@ -78,6 +78,7 @@ func (f *pacedFS) Remove(name string) error {
 			// A manifest of an earlier release has none. One that remains becomes an obsolete manifest at the next start.
 			_ = f.FS.Remove(mirrorPath)
 		}
+		f.engine.tables.ReleaseFile(name)
 		err := f.removeWithParity(name)
 		if err == nil || errors.Is(err, os.ErrNotExist) {
 			f.engine.undeletedTables.Delete(name)

@@ -41,13 +41,14 @@ var (
 		"Snapshots removed before their time for lack of memory.",
 	)
 
-	memoryGauge    = newGauge("memory_bytes", "Memory used by cached rows, dirty rows and history.")
-	budgetGauge    = newGauge("memory_limit_bytes", "Value of seqkv_storage_memory_bytes above which writes wait.")
-	dirtyGauge     = newGauge("dirty_bytes", "Estimated size of the rows that the next checkpoint will write.")
-	warmingGauge   = newGauge("cache_warming", "1 while rows are being loaded after a restart.")
-	diskGauge      = newGauge("disk_bytes", "Disk space used by Pebble.")
-	sublevelsGauge = newGauge("level0_sublevels", "Overlapping runs in Pebble's level 0.")
-	debtGauge      = newGauge(
+	memoryGauge     = newGauge("memory_bytes", "Memory used by cached rows, dirty rows and history.")
+	budgetGauge     = newGauge("memory_limit_bytes", "Value of seqkv_storage_memory_bytes above which writes wait.")
+	dirtyGauge      = newGauge("dirty_bytes", "Estimated size of the rows that the next checkpoint will write.")
+	warmingGauge    = newGauge("cache_warming", "1 while rows are being loaded after a restart.")
+	diskGauge       = newGauge("disk_bytes", "Disk space used by Pebble.")
+	sublevelsGauge  = newGauge("level0_sublevels", "Overlapping runs in Pebble's level 0.")
+	tableIndexGauge = newGauge("table_index_bytes", "Memory used by the filters and block indexes of tables.")
+	debtGauge       = newGauge(
 		"compaction_debt_bytes",
 		"Estimated bytes to compact until all levels have their target size.",
 	)
@@ -84,6 +85,8 @@ func getCheckpointAgeSeconds() (seconds float64) {
 // that, because they run under its lock.
 func (e *Engine) watchDatabase() {
 	for {
+		e.tables.Refresh(e.db)
+		tableIndexGauge.Set(float64(e.tables.GetUsedBytes()))
 		sample := e.db.Metrics()
 		e.sublevelCount.Store(int64(sample.Levels[0].Sublevels))
 		sublevelsGauge.Set(float64(sample.Levels[0].Sublevels))

@@ -70,7 +70,7 @@ func TestEngineMatchesModel(t *testing.T) {
 				fs:     vfs.NewCrashableMem(),
 			}
 			s.options = Options{FS: s.fs, MemoryBytes: memoryBytes, CheckpointInterval: 50 * time.Millisecond}
-			s.options.hasAllFilters, s.options.hasAllImages = true, true
+			s.options.hasAllImages = true
 			s.engine = openEngine(t, s.options)
 			for round := range 6 {
 				s.runWorkload(batchesPerRound)

@@ -40,6 +40,7 @@ type reader struct {
 	keyReader rowcache.KeyReader
 
 	values, loadedValues      []byte
+	storedKey                 []byte
 	misses                    []miss
 	sortedMisses              []*miss
 	valueBytes, maxValueBytes int
@@ -78,7 +79,7 @@ func (e *Engine) readPinned(s *snapshot, request *pb.ReadRequest) *pb.ReadResult
 	}
 	bufferBytes := max(cap(r.values), cap(r.loadedValues))
 	if max(bufferBytes, r.scanner.Result.GetCapacity(), r.scanner.window.GetCapacity()) <= maxPooledBytes {
-		r.engine, r.snapshot, r.scanner.Table = nil, nil, nil
+		r.engine, r.snapshot, r.scanner.Table, r.scanner.stored.engine, r.scanner.stored.base = nil, nil, nil, nil, nil
 		readerPool.Put(r)
 	}
 	if err != nil {
@@ -172,17 +173,20 @@ func (r *reader) readValues(t table, keys [][]byte, summarize bool) ([]byte, err
 		}
 		return !r.isTooLarge()
 	})
+	r.loadedValues = r.loadedValues[:0]
+	loadCount := len(r.misses)
 	if t.keyspace == rowKeyspace {
-		if len(r.misses) > 0 && r.isMemoryOnly {
+		if loadCount > 0 && r.resolveAbsentMisses() {
+			loadCount = 0
+		} else if loadCount > 0 && r.isMemoryOnly {
 			return nil, store.ErrCacheMiss
 		}
-		cacheHitCounter.Add(float64(len(keys) - len(r.misses)))
-		if len(r.misses) > 0 {
-			cacheMissCounter.Add(float64(len(r.misses)))
+		cacheHitCounter.Add(float64(len(keys) - loadCount))
+		if loadCount > 0 {
+			cacheMissCounter.Add(float64(loadCount))
 		}
 	}
-	r.loadedValues = r.loadedValues[:0]
-	if len(r.misses) > 0 {
+	if loadCount > 0 {
 		if err := r.loadMisses(t); err != nil {
 			return nil, err
 		}
@@ -195,6 +199,21 @@ func (r *reader) readValues(t table, keys [][]byte, summarize bool) ([]byte, err
 		values, offset = append(append(values, r.values[offset:m.offset]...), m.record...), m.offset
 	}
 	return append(values, r.values[offset:]...), nil
+}
+
+// resolveAbsentMisses sets the records of r.misses if the tables' filters prove all of them absent, and reports whether
+// it did. Those keys are not cached.
+func (r *reader) resolveAbsentMisses() bool {
+	_, view := r.engine.getBaseView()
+	for index := range r.misses {
+		if r.storedKey = rowKeyspace.appendKey(r.storedKey[:0], r.misses[index].key); !view.IsAbsent(r.storedKey) {
+			return false
+		}
+	}
+	for index := range r.misses {
+		r.setRecord(&r.misses[index], rowcache.VersionAbsent, nil)
+	}
+	return true
 }
 
 func (r *reader) isTooLarge() bool { return r.valueBytes > r.maxValueBytes }
@@ -225,11 +244,8 @@ func (r *reader) loadMisses(t table) error {
 		r.sortedMisses = append(r.sortedMisses, &r.misses[index])
 	}
 	slices.SortFunc(r.sortedMisses, func(a, b *miss) int { return bytes.Compare(a.key, b.key) })
-	_, firstPrefix := countSiblings(r.sortedMisses)
-	stored, err := r.engine.openBaseFor(t.keyspace, firstPrefix, rowcache.NormalizeEnd(txn.PrefixRange(firstPrefix).End))
-	if err != nil {
-		return err
-	}
+	stored := &r.scanner.stored
+	stored.openForMiss(r.engine, t.keyspace)
 	defer stored.close()
 	for misses := r.sortedMisses; len(misses) > 0; {
 		siblingCount, prefix := countSiblings(misses)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store"
@@ -23,6 +24,7 @@ type scanner struct {
 	rowcache.Scanner
 	keyspace keyspace
 	window   rowcache.Window
+	stored   storedReader
 	// isMerging is set for the scans of a merge of tombstones. If they reported the run again, a merge that
 	// changes nothing would repeat without end.
 	isMerging bool
@@ -104,16 +106,16 @@ func (e *Engine) continueScan(s *scanner, start, end []byte) error {
 	return nil
 }
 
-// loadWindow is mergeWindow within the limits of clients' reads. With mayWait it may instead wait for another
-// read of the range, and return false.
-func (e *Engine) loadWindow(s *scanner, start, end []byte, mayWait bool) (isMerged bool, err error) {
+// loadWindow is mergeWindow within the limits of clients' reads. For the first window of a scan, it may instead wait for
+// another read of the range, and return false.
+func (e *Engine) loadWindow(s *scanner, start, end []byte, isFirst bool) (isMerged bool, err error) {
 	if s.IsCached {
 		weight, err := e.admitMiss(s.missTimeout)
 		if err != nil {
 			return false, err
 		}
 		defer e.finishMiss(weight)
-		if mayWait {
+		if isFirst {
 			finishLoad := e.loads.startOrWait(start)
 			if finishLoad == nil {
 				return false, nil
@@ -121,18 +123,16 @@ func (e *Engine) loadWindow(s *scanner, start, end []byte, mayWait bool) (isMerg
 			defer finishLoad()
 		}
 	}
-	return true, e.mergeWindow(s, start, end)
+	return true, e.mergeWindow(s, start, end, isFirst)
 }
 
-func (e *Engine) mergeWindow(s *scanner, start, end []byte) error {
+func (e *Engine) mergeWindow(s *scanner, start, end []byte, isFirst bool) error {
 	for {
-		reader, err := e.openBaseFor(s.keyspace, start, end)
-		if err != nil {
-			return err
-		}
-		reader.ignoresTombstones = s.isMerging
+		reader := &s.stored
+		reader.openForMiss(e, s.keyspace)
+		reader.ignoresTombstones, reader.usesIndex = s.isMerging, reader.usesIndex && s.IsCached && isFirst
 		maxRows := min(max(s.MaxRows-s.Result.GetRowCount()+1, minWindowRows, s.LeadingTombstoneCount), maxWindowRows)
-		err = reader.readWindow(&s.window, start, end, s.Reverse, maxRows, min(s.MaxBytes, maxWindowBytes))
+		err := reader.readWindow(&s.window, start, end, s.Reverse, maxRows, min(s.MaxBytes, maxWindowBytes))
 		reader.close()
 		if err != nil {
 			return err
@@ -142,7 +142,7 @@ func (e *Engine) mergeWindow(s *scanner, start, end []byte) error {
 		if !s.MergeWindow(&s.window, func() bool { return e.base.Load() == reader.base }) {
 			continue
 		}
-		if s.IsCached && rowCount+s.window.GetRowCount() <= maxCachedScanRows {
+		if s.IsCached && rowCount+s.window.GetRowCount() <= maxCachedScanRows && e.admitWindow(s, start, end) {
 			if s.Reverse {
 				s.window.Reverse()
 			}
@@ -150,4 +150,13 @@ func (e *Engine) mergeWindow(s *scanner, start, end []byte) error {
 		}
 		return nil
 	}
+}
+
+// admitWindow reports whether s.window, which was read from [start, end), is worth caching.
+func (e *Engine) admitWindow(s *scanner, start, end []byte) bool {
+	w, bound := &s.window, start
+	if s.Reverse {
+		bound = end
+	}
+	return (bytes.Equal(w.Start, start) && bytes.Equal(w.End, end)) || e.pageAdmission.admitPage(bound, w.GetByteCount())
 }

@@ -24,9 +24,9 @@ func TestMergeOfTombstonesQueuesNoHint(t *testing.T) {
 	e.reportTombstones(nil, tombstonesInMemory)
 	waitUntil(t, func() bool { return len(e.tombstoneHints) == 0 })
 	probe := e.newMergeScanner(s)
-	require.NoError(t, e.mergeWindow(probe, nil, rowcache.MaxKey))
+	require.NoError(t, e.mergeWindow(probe, nil, rowcache.MaxKey, true))
 	require.Empty(t, e.tombstoneHints)
 	probe.isMerging = false
-	require.NoError(t, e.mergeWindow(probe, nil, rowcache.MaxKey))
+	require.NoError(t, e.mergeWindow(probe, nil, rowcache.MaxKey, true))
 	require.Len(t, e.tombstoneHints, 1)
 }

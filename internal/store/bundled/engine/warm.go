@@ -188,7 +188,6 @@ func (w *warmer) loadRange(start, end []byte, maxRows int, isAccessed bool) (err
 				w.reader = nil
 				return err
 			}
-			w.reader.isSequential = true
 		}
 		err = w.reader.readWindow(&w.window, start, end, false, min(maxRows, warmWindowRows), warmWindowBytes)
 		if err != nil {

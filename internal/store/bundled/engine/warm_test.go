@@ -235,7 +235,7 @@ func TestCopiesThatShareRowsMatchModel(t *testing.T) {
 			m := newModel(random, 150)
 			var copies [2]*simulation
 			for index := range copies {
-				options := Options{MemoryBytes: 64 << 20, hasAllFilters: true}
+				options := Options{MemoryBytes: 64 << 20}
 				copies[index] = &simulation{t: t, model: m, engine: openEngine(t, options)}
 			}
 			var inFlight []*clusterpb.SharedRanges
@@ -276,49 +276,6 @@ func TestConcurrentMissesOfOnePlayerShareOneLoad(t *testing.T) {
 	finishLoad()
 	readers.Wait()
 	require.Len(t, takeLoadedRanges(e), 1)
-}
-
-func TestFilteredPrefixIsCommonToTheWholeRange(t *testing.T) {
-	for bounds, expected := range map[[2]string]string{
-		{"a/b/", "a/b0"}: "a/b/", {"a/b/c", "a/b/d"}: "a/b/", {"a/b/", "a/b0x"}: "a/", {"a/b/", "a/b1"}: "a/",
-		{"a:b", "a;"}: "a:", {"a/", "b"}: "", {"ab", "ac"}: "", {"a/b/", "a0"}: "a/",
-		{"//////////a", "//////////b"}: "////////",
-	} {
-		require.Equal(t, expected, string(findFilteredPrefix([]byte(bounds[0]), []byte(bounds[1]))), "%q", bounds)
-	}
-}
-
-func TestColdPlayerIsReadFromOneTable(t *testing.T) {
-	e := openEngine(t, Options{})
-	var writes []store.Write
-	for _, player := range listEvery(1) {
-		for _, key := range listPlayerKeys(player) {
-			writes = append(writes, makePut(key, fmt.Append(nil, rand.Perm(40))))
-		}
-	}
-	applyWrites(t, e, writes...)
-	for stride := range 4 {
-		makeCheckpoint(t, e)
-		writePlayers(t, e, "new", listEvery(30+10*stride)...)
-	}
-	evictAll(t, e)
-	require.GreaterOrEqual(t, e.getSublevelCount(), int64(4))
-	requireValue(t, e, "new", listEvery(30)...)
-
-	// A seek of a table looks up its index and one block in the block cache.
-	countLookups := func(isSequential bool) int64 {
-		stored, err := e.openBase(rowKeyspace)
-		require.NoError(t, err)
-		defer stored.close()
-		stored.isSequential = isSequential
-		before, player := e.db.Metrics().BlockCache, txn.PrefixRange([]byte("player/00001501/"))
-		require.NoError(t, stored.readWindow(new(rowcache.Window), player.Start, player.End, false, 10, 1<<20))
-		after := e.db.Metrics().BlockCache
-		return after.Hits + after.Misses - before.Hits - before.Misses
-	}
-	require.GreaterOrEqual(t, countLookups(true), int64(10))
-	// Pebble reads the statistics of new tables in the background.
-	waitUntil(t, func() bool { return countLookups(false) <= 3 })
 }
 
 func TestRowsInUseAreListedApartFromBulkLoad(t *testing.T) {

@@ -188,7 +188,7 @@ func (w *runWriter) prepare(space keyspace, key []byte) error {
 	}
 	options := e.pebbleOptions.MakeWriterOptions(level, e.db.TableFormat())
 	if w.isSequential {
-		options.FilterPolicy, options.BlockPropertyCollectors, options.BlockSize = nil, nil, sequentialBlockBytes
+		options.FilterPolicy, options.BlockSize = nil, sequentialBlockBytes
 	}
 	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	return nil

@@ -1,0 +1,98 @@
+package engine
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+func TestColdPlayerIsReadFromOneTable(t *testing.T) {
+	e := openColdEngine(t, Options{})
+	for stride := range 4 {
+		writePlayers(t, e, "new", listEvery(30+10*stride)...)
+		makeCheckpoint(t, e)
+	}
+	evictAll(t, e)
+	require.GreaterOrEqual(t, e.getSublevelCount(), int64(4))
+	requireValue(t, e, "new", listEvery(30)...)
+
+	// The filters are loaded in the background.
+	player := txn.PrefixRange([]byte("player/00001501/"))
+	waitUntil(t, func() bool {
+		var stored storedReader
+		var w rowcache.Window
+		readCount := e.tableReads.count.Load()
+		stored.openForMiss(e, rowKeyspace)
+		defer stored.close()
+		err := stored.readWindow(&w, player.Start, player.End, false, maxSiblingRows, maxSiblingBytes)
+		return err == nil && w.GetRowCount() == len(listPlayerKeys(0)) && stored.iterator == nil &&
+			e.tableReads.count.Load() == readCount+1
+	})
+}
+
+func TestAbsentKeysOfLargeGroupAreAnsweredFromMemory(t *testing.T) {
+	const keyCount = 2000
+	e, random := openEngine(t, Options{}), rand.New(rand.NewPCG(1, 0))
+	generateKey := func() []byte { return fmt.Appendf(nil, "trade/%016x", random.Uint64()) }
+	var writes []store.Write
+	for range 3 * keyCount {
+		if writes = append(writes, makePut(generateKey(), []byte("id"))); len(writes)%keyCount == 0 {
+			applyWrites(t, e, writes[len(writes)-keyCount:]...)
+			makeCheckpoint(t, e)
+		}
+	}
+	evictAll(t, e)
+	isInMemory := func(key []byte) bool {
+		return !store.IsCacheMiss(e.Read(&pb.ReadRequest{Keys: [][]byte{key}, IsMemoryOnly: true}))
+	}
+	// The filter of the last level is loaded after the first reads.
+	for !isInMemory(generateKey()) {
+		version, _ := readKey(t, e, generateKey(), nil)
+		require.Zero(t, version)
+	}
+	missCount, usedBytes := 0, e.cache.GetUsedBytes()
+	for range keyCount {
+		if !isInMemory(generateKey()) {
+			missCount++
+		}
+	}
+	require.Less(t, missCount, keyCount/50)
+	require.Equal(t, usedBytes, e.cache.GetUsedBytes())
+	for _, write := range writes {
+		_, value := readKey(t, e, write.Key, nil)
+		require.Equal(t, "id", string(value))
+	}
+}
+
+func TestPagedScanOfColdRowsCachesOnlyRepeatedPages(t *testing.T) {
+	for _, isReverse := range []bool{false, true} {
+		e, rowCount := openColdEngine(t, Options{}), 0
+		firstPage := &pb.ScanRange{Start: []byte("player/"), End: []byte("player0"), Limit: 100, Reverse: isReverse}
+		for page := firstPage.CloneVT(); ; {
+			result := e.Read(&pb.ReadRequest{Scan: page})
+			require.Nil(t, result.Error)
+			if rowCount += len(result.Rows); !result.More {
+				break
+			} else if last := result.Rows[len(result.Rows)-1].Key; isReverse {
+				page.End = last
+			} else {
+				page.Start = rowcache.GetSuccessor(last)
+			}
+		}
+		require.Equal(t, testPlayerCount*len(listPlayerKeys(0)), rowCount)
+		// Only the last pages have reached the end of the range.
+		require.LessOrEqual(t, len(listCachedPlayers(e))*len(listPlayerKeys(0)), maxCachedScanRows)
+
+		for range 2 {
+			require.NoError(t, getReadError(e, &pb.ReadRequest{Scan: firstPage}))
+		}
+		require.NoError(t, getReadError(e, &pb.ReadRequest{Scan: firstPage, IsMemoryOnly: true}))
+	}
+}

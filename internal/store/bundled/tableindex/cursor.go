@@ -1,0 +1,175 @@
+package tableindex
+
+import (
+	"bytes"
+	"cmp"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
+
+	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
+	"github.com/seqkv/seqkv/internal/wakeup"
+)
+
+// maxSpanBytes limits a read of two adjacent blocks, which serves a range that crosses their border.
+const maxSpanBytes = 32 << 10
+
+// cursor moves through the visible entries of one table, in ascending order.
+type cursor struct {
+	merger *merger
+	table  *table
+	end    []byte
+	// partitions starts with the one that entries reads.
+	partitions []partition
+	// entries is at the block after that of rows, if hasEntry.
+	entries  rowblk.RawIter
+	hasEntry bool
+	// isLastBlock is set if no key below end follows the block of rows.
+	isLastBlock bool
+	rows        rowblk.Iter
+	blocks      blockReader
+
+	// The remaining fields describe the current entry.
+	isValid    bool
+	key, value []byte
+	sequence   pebble.SeqNum
+	kind       pebble.InternalKeyKind
+}
+
+// reset drops the references of c to its read, and reports whether c is worth reusing.
+func (c *cursor) reset() bool {
+	c.merger, c.table, c.end, c.partitions = nil, nil, nil, nil
+	return max(cap(c.blocks.stored), cap(c.blocks.decompressed)) <= maxPooledBytes
+}
+
+// seek moves to the first entry of t in [start, end).
+func (c *cursor) seek(m *merger, t *table, metadata *metadata, start, end []byte) error {
+	c.merger, c.table, c.end, c.isValid, c.isLastBlock = m, t, end, false, false
+	partitions := metadata.partitions
+	c.partitions = partitions[sort.Search(len(partitions), func(index int) bool {
+		return partitions[index].separator == nil || !rowcache.IsBelow(partitions[index].separator, start)
+	}):]
+	if len(c.partitions) == 0 {
+		return nil
+	}
+	if err := c.openPartition(); err != nil {
+		return err
+	}
+	if c.hasEntry = c.entries.SeekGE(start); !c.hasEntry {
+		return nil
+	}
+	if err := c.openNextBlock(); err != nil {
+		return err
+	}
+	if row := c.rows.SeekGE(start, 0); row != nil {
+		c.setEntry(row.K, row.InPlaceValue())
+	}
+	err := c.skipInvisible()
+	if !c.isValid && t.file.emptyReadCount.Add(1) == minEmptyReads {
+		wakeup.Notify(t.file.index.loadSignal)
+	}
+	return err
+}
+
+func (c *cursor) openPartition() error {
+	entries, err := c.table.file.loadEntries(&c.blocks, &c.partitions[0])
+	c.blocks.stored = c.blocks.stored[:0]
+	if err != nil {
+		return err
+	}
+	return c.entries.Init(compareSeparator, entries)
+}
+
+// compareSeparator orders key before an equal separator. The versions of one key can fill several blocks, and
+// RawIter.SeekGE would otherwise pass the first of them.
+func compareSeparator(key, separator []byte) int { return cmp.Or(bytes.Compare(key, separator), -1) }
+
+// openNextBlock gives rows the block at which entries is.
+func (c *cursor) openNextBlock() error {
+	handle := decodeHandle(c.entries.Value())
+	c.isLastBlock = !rowcache.IsBelow(c.entries.Key().UserKey, c.end)
+	c.hasEntry = c.entries.Next()
+	if !c.blocks.hasBlock(handle) {
+		last := handle
+		if c.hasEntry && !c.isLastBlock {
+			if next := decodeHandle(c.entries.Value()); next.Offset+next.Length-handle.Offset <= maxSpanBytes {
+				last = next
+			}
+		}
+		if err := c.blocks.readSpan(c.table.file, handle, last); err != nil {
+			return err
+		}
+	}
+	content, err := c.blocks.decodeBlock(handle)
+	if err != nil {
+		return err
+	}
+	comparer := pebble.DefaultComparer
+	return c.rows.Init(comparer.Compare, comparer.ComparePointSuffixes, comparer.Split, content, block.NoTransforms)
+}
+
+func (c *cursor) setEntry(key pebble.InternalKey, value []byte) {
+	c.isValid, c.key, c.value = true, key.UserKey, value
+	c.sequence, c.kind = c.table.getSequence(key.SeqNum()), key.Kind()
+}
+
+func (c *cursor) moveWithinBlock() {
+	c.isValid = false
+	if row := c.rows.Next(); row != nil {
+		c.setEntry(row.K, row.InPlaceValue())
+	}
+}
+
+func (c *cursor) moveForward() error {
+	c.moveWithinBlock()
+	return c.skipInvisible()
+}
+
+// skipInvisible moves to the first entry that the snapshot has, from the current one or the end of the block.
+func (c *cursor) skipInvisible() error {
+	for {
+		switch {
+		case c.isValid && (c.sequence < c.merger.sequence || !rowcache.IsBelow(c.key, c.end)):
+			c.isValid = rowcache.IsBelow(c.key, c.end)
+			return nil
+		case c.isValid:
+			if err := c.merger.countSkippedKey(); err != nil {
+				return err
+			}
+			c.moveWithinBlock()
+		case c.isLastBlock || (!c.hasEntry && len(c.partitions) == 1):
+			return nil
+		case !c.hasEntry:
+			c.partitions = c.partitions[1:]
+			if err := c.openPartition(); err != nil {
+				return err
+			}
+			c.hasEntry = c.entries.First()
+		default:
+			if err := c.openNextBlock(); err != nil {
+				return err
+			}
+			if row := c.rows.First(); row != nil {
+				c.setEntry(row.K, row.InPlaceValue())
+			}
+		}
+	}
+}
+
+// getValue returns the value of the current entry, or false if that is a delete.
+func (c *cursor) getValue() (value []byte, exists bool, err error) {
+	switch c.kind {
+	case pebble.InternalKeyKindSet:
+		// An older version of a key can have its value in another block.
+		if block.ValuePrefix(c.value[0]).IsInPlaceValue() {
+			return c.value[1:], true, nil
+		}
+	case pebble.InternalKeyKindSetWithDelete:
+		return c.value, true, nil
+	case pebble.InternalKeyKindDelete, pebble.InternalKeyKindDeleteSized:
+		return nil, false, nil
+	}
+	return nil, false, errUnsupported
+}
