@@ -66,7 +66,6 @@ func (e *Engine) openBase(space keyspace) (*storedReader, error) {
 
 // openIterator moves r to the current base.
 func (r *storedReader) openIterator() (err error) {
-	growStack(0)
 	r.engine.baseMutex.RLock()
 	defer r.engine.baseMutex.RUnlock()
 	r.base = r.engine.base.Load()

@@ -94,6 +94,7 @@ type Engine struct {
 	missCapacity  int64
 	missLimiter   *semaphore.Weighted
 	loads         loadSet
+	reuse         reuseMeter
 	loadedRanges  chan txn.Range
 	// cacheListMutex is held while the cache list is saved.
 	cacheListMutex sync.Mutex

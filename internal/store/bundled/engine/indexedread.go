@@ -51,6 +51,7 @@ func (e *Engine) getBaseView() (*baseSnapshot, tableindex.View) {
 // openForMiss makes r a reader like that of openBase, but one that tries the table index first. Each read may
 // change r.base to a later one.
 func (r *storedReader) openForMiss(e *Engine, space keyspace) {
+	growStack(0)
 	*r = storedReader{keyspace: space, engine: e, lower: r.lower, upper: r.upper, usesIndex: space == rowKeyspace}
 	r.base, r.view = e.getBaseView()
 }

@@ -96,3 +96,21 @@ func TestPagedScanOfColdRowsCachesOnlyRepeatedPages(t *testing.T) {
 		require.NoError(t, getReadError(e, &pb.ReadRequest{Scan: firstPage, IsMemoryOnly: true}))
 	}
 }
+
+func TestLoadsAreNotSharedWhileFullCacheRarelyHits(t *testing.T) {
+	e := openColdEngine(t, Options{MemoryBytes: 1 << 20})
+	countSharedRanges := func(player int) int {
+		e.rows.NewSweeper().Purge(t.Context(), rowcache.EvictAll, 0)
+		for other := 0; !e.isUsageAbove(fullCachePercent); other++ {
+			requireValue(t, e, "old", other)
+		}
+		takeLoadedRanges(e)
+		requireValue(t, e, "old", player)
+		return len(takeLoadedRanges(e))
+	}
+	require.Equal(t, 1, countSharedRanges(testPlayerCount-1))
+	e.recordReads(reuseSampleCount/10, reuseSampleCount)
+	require.Zero(t, countSharedRanges(testPlayerCount-1))
+	e.recordReads(reuseSampleCount, reuseSampleCount)
+	require.Equal(t, 1, countSharedRanges(testPlayerCount-1))
+}

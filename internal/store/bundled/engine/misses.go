@@ -74,8 +74,8 @@ func (e *Engine) GetMissDelay() time.Duration {
 
 func (e *Engine) finishMiss(weight int64) { e.missLimiter.Release(weight) }
 
-// growStack gives the goroutine of a miss, which is new, the stack that Pebble needs. Growing it step by step within
-// Pebble would adjust dozens of frames each time. The compiler must not know index.
+// growStack gives the goroutine of a miss, which is new, the stack that it needs. Growing it step by step
+// would adjust dozens of frames each time. The compiler must not know index.
 //
 //go:noinline
 func growStack(index int) byte {

@@ -181,10 +181,7 @@ func (r *reader) readValues(t table, keys [][]byte, summarize bool) ([]byte, err
 		} else if loadCount > 0 && r.isMemoryOnly {
 			return nil, store.ErrCacheMiss
 		}
-		cacheHitCounter.Add(float64(len(keys) - loadCount))
-		if loadCount > 0 {
-			cacheMissCounter.Add(float64(loadCount))
-		}
+		r.engine.recordReads(len(keys)-loadCount, loadCount)
 	}
 	if loadCount > 0 {
 		if err := r.loadMisses(t); err != nil {

@@ -99,9 +99,9 @@ func (e *Engine) continueScan(s *scanner, start, end []byte) error {
 		isMiss = true
 	}
 	if s.IsCached && isMiss {
-		cacheMissCounter.Inc()
+		e.recordReads(0, 1)
 	} else if s.IsCached {
-		cacheHitCounter.Inc()
+		e.recordReads(1, 0)
 	}
 	return nil
 }

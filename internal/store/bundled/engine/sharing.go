@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -20,10 +21,46 @@ const (
 	maxSharedBytes = 32 << 10
 	// maxLoadedRanges limits the ranges that wait to be shared. Further ones are not.
 	maxLoadedRanges = 4096
+	// Nothing is shared while the pool is above fullCachePercent, and less than minSharingHitPercent of the last
+	// reuseSampleCount keys and scans were hits. The other copies would evict those rows unread.
+	fullCachePercent     = 80
+	minSharingHitPercent = 25
+	reuseSampleCount     = 1 << 16
 )
 
+// reuseMeter follows the hit rate of a full cache. Concurrent calls may lose a few samples.
+type reuseMeter struct {
+	sampleCount, missCount atomic.Int64
+	isLow                  atomic.Bool
+}
+
+func (m *reuseMeter) addSamples(hitCount, missCount int) {
+	if missCount > 0 {
+		m.missCount.Add(int64(missCount))
+	}
+	if m.sampleCount.Add(int64(hitCount+missCount)) < reuseSampleCount {
+		return
+	}
+	if sampleCount := m.sampleCount.Swap(0); sampleCount >= reuseSampleCount {
+		m.isLow.Store(m.missCount.Swap(0)*100 > sampleCount*(100-minSharingHitPercent))
+	}
+}
+
+// recordReads counts keys or scans that memory has answered, and those that were read from the base.
+func (e *Engine) recordReads(hitCount, missCount int) {
+	if hitCount > 0 {
+		cacheHitCounter.Add(float64(hitCount))
+	}
+	if missCount > 0 {
+		cacheMissCounter.Add(float64(missCount))
+	}
+	if e.isUsageAbove(fullCachePercent) {
+		e.reuse.addSamples(hitCount, missCount)
+	}
+}
+
 func (e *Engine) recordLoad(w *rowcache.Window) {
-	if w.GetByteCount() > maxSharedBytes {
+	if w.GetByteCount() > maxSharedBytes || (e.reuse.isLow.Load() && e.isUsageAbove(fullCachePercent)) {
 		return
 	}
 	loaded := txn.Range{Start: bytes.Clone(w.Start)}

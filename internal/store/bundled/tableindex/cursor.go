@@ -1,8 +1,6 @@
 package tableindex
 
 import (
-	"bytes"
-	"cmp"
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,15 +19,14 @@ type cursor struct {
 	merger *merger
 	table  *table
 	end    []byte
-	// partitions starts with the one that entries reads.
+	// partitions starts with that of blocks, and nextBlock is the index of the block after that of rows.
 	partitions []partition
-	// entries is at the block after that of rows, if hasEntry.
-	entries  rowblk.RawIter
-	hasEntry bool
+	blocks     *blockList
+	nextBlock  int
 	// isLastBlock is set if no key below end follows the block of rows.
 	isLastBlock bool
 	rows        rowblk.Iter
-	blocks      blockReader
+	reader      blockReader
 
 	// The remaining fields describe the current entry.
 	isValid    bool
@@ -40,8 +37,8 @@ type cursor struct {
 
 // reset drops the references of c to its read, and reports whether c is worth reusing.
 func (c *cursor) reset() bool {
-	c.merger, c.table, c.end, c.partitions = nil, nil, nil, nil
-	return max(cap(c.blocks.stored), cap(c.blocks.decompressed)) <= maxPooledBytes
+	c.merger, c.table, c.end, c.partitions, c.blocks = nil, nil, nil, nil, nil
+	return max(cap(c.reader.stored), cap(c.reader.decompressed)) <= maxPooledBytes
 }
 
 // seek moves to the first entry of t in [start, end).
@@ -57,7 +54,7 @@ func (c *cursor) seek(m *merger, t *table, metadata *metadata, start, end []byte
 	if err := c.openPartition(); err != nil {
 		return err
 	}
-	if c.hasEntry = c.entries.SeekGE(start); !c.hasEntry {
+	if c.nextBlock = c.blocks.search(start); !c.hasNextBlock() {
 		return nil
 	}
 	if err := c.openNextBlock(); err != nil {
@@ -73,36 +70,30 @@ func (c *cursor) seek(m *merger, t *table, metadata *metadata, start, end []byte
 	return err
 }
 
-func (c *cursor) openPartition() error {
-	entries, err := c.table.file.loadEntries(&c.blocks, &c.partitions[0])
-	c.blocks.stored = c.blocks.stored[:0]
-	if err != nil {
-		return err
-	}
-	return c.entries.Init(compareSeparator, entries)
+func (c *cursor) openPartition() (err error) {
+	c.blocks, err = c.table.file.loadBlockList(&c.reader, &c.partitions[0])
+	c.nextBlock, c.reader.stored = 0, c.reader.stored[:0]
+	return err
 }
 
-// compareSeparator orders key before an equal separator. The versions of one key can fill several blocks, and
-// RawIter.SeekGE would otherwise pass the first of them.
-func compareSeparator(key, separator []byte) int { return cmp.Or(bytes.Compare(key, separator), -1) }
+func (c *cursor) hasNextBlock() bool { return c.nextBlock < c.blocks.getBlockCount() }
 
-// openNextBlock gives rows the block at which entries is.
 func (c *cursor) openNextBlock() error {
-	handle := decodeHandle(c.entries.Value())
-	c.isLastBlock = !rowcache.IsBelow(c.entries.Key().UserKey, c.end)
-	c.hasEntry = c.entries.Next()
-	if !c.blocks.hasBlock(handle) {
+	handle := c.blocks.getHandle(c.nextBlock)
+	c.isLastBlock = !c.blocks.isSeparatorBelow(c.nextBlock, c.end)
+	c.nextBlock++
+	if !c.reader.hasBlock(handle) {
 		last := handle
-		if c.hasEntry && !c.isLastBlock {
-			if next := decodeHandle(c.entries.Value()); next.Offset+next.Length-handle.Offset <= maxSpanBytes {
+		if c.hasNextBlock() && !c.isLastBlock {
+			if next := c.blocks.getHandle(c.nextBlock); handle.Length+next.Length <= maxSpanBytes {
 				last = next
 			}
 		}
-		if err := c.blocks.readSpan(c.table.file, handle, last); err != nil {
+		if err := c.reader.readSpan(c.table.file, handle, last); err != nil {
 			return err
 		}
 	}
-	content, err := c.blocks.decodeBlock(handle)
+	content, err := c.reader.decodeBlock(handle)
 	if err != nil {
 		return err
 	}
@@ -139,14 +130,13 @@ func (c *cursor) skipInvisible() error {
 				return err
 			}
 			c.moveWithinBlock()
-		case c.isLastBlock || (!c.hasEntry && len(c.partitions) == 1):
+		case c.isLastBlock || (!c.hasNextBlock() && len(c.partitions) == 1):
 			return nil
-		case !c.hasEntry:
+		case !c.hasNextBlock():
 			c.partitions = c.partitions[1:]
 			if err := c.openPartition(); err != nil {
 				return err
 			}
-			c.hasEntry = c.entries.First()
 		default:
 			if err := c.openNextBlock(); err != nil {
 				return err

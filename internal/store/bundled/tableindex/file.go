@@ -157,16 +157,16 @@ func (f *file) loadFilter(r *blockReader, maxPercent int64) error {
 	return nil
 }
 
-// loadEntries returns p.entries, and keeps them in memory if there is room.
-func (f *file) loadEntries(r *blockReader, p *partition) ([]byte, error) {
-	if entries := p.entries.Load(); entries != nil {
-		return *entries, nil
+// loadBlockList returns the blocks of p, and keeps them in memory if there is room.
+func (f *file) loadBlockList(r *blockReader, p *partition) (*blockList, error) {
+	if blocks := p.blocks.Load(); blocks != nil {
+		return blocks, nil
 	}
-	entries, err := r.readEntries(f, p)
-	if err == nil && f.index.hasRoomForPartition() && p.entries.CompareAndSwap(nil, &entries) {
-		f.addUsage(memoryUsage{total: int64(cap(entries)), partitions: int64(cap(entries))})
+	blocks, err := r.readBlockList(f, p.handle)
+	if err == nil && f.index.hasRoomForPartition() && p.blocks.CompareAndSwap(nil, blocks) {
+		f.addUsage(memoryUsage{total: int64(blocks.getByteCount()), partitions: int64(blocks.getByteCount())})
 	}
-	return entries, err
+	return blocks, err
 }
 
 // mayMatch reports whether the file may have a key of q, from what is in memory.

@@ -26,13 +26,11 @@ const (
 	tombstoneBlockName  = "rocksdb.range_del2"
 	indexTypeProperty   = "rocksdb.block.based.table.index.type"
 	twoLevelIndexType   = 2
-	// partitionRestartInterval is the number of entries per full key in a partition in memory.
-	partitionRestartInterval = 16
 )
 
 var errMalformed = errors.New("table is malformed")
 
-// metadata is the part of a table file that is always in memory. It is immutable, except for the partitions' entries.
+// metadata is the part of a table file that is always in memory. It is immutable, except for partition.blocks.
 type metadata struct {
 	// filterHandle has no length if the table has no filter.
 	filterHandle block.Handle
@@ -47,8 +45,8 @@ type partition struct {
 	// separator is at least each key of the partition's blocks, and at most each later key. It is nil if that is unknown.
 	separator []byte
 	handle    block.Handle
-	// entries maps the separator of each data block to its handle, as a raw row block. It is nil unless it is cached.
-	entries atomic.Pointer[[]byte]
+	// blocks is nil unless it is kept in memory.
+	blocks atomic.Pointer[blockList]
 }
 
 type tombstone struct {
@@ -201,16 +199,4 @@ func readMetadata(source io.ReaderAt, fileBytes int64) (*metadata, error) {
 		separator, _ := splitInternalKey(stored)
 		m.partitions = append(m.partitions, partition{separator: bytes.Clone(separator), handle: decodeHandle(value)})
 	})
-}
-
-// readEntries returns partition.entries, which has a third of the index block's size.
-func (r *blockReader) readEntries(source io.ReaderAt, p *partition) ([]byte, error) {
-	writer := rowblk.Writer{RestartInterval: partitionRestartInterval}
-	var addErr error
-	err := r.visitBlock(source, p.handle, func(stored, value []byte) {
-		separator, _ := splitInternalKey(stored)
-		_, length := block.DecodeHandle(value)
-		addErr = errors.Join(addErr, writer.AddRaw(separator, value[:length]))
-	})
-	return bytes.Clone(writer.Finish()), errors.Join(err, addErr)
 }

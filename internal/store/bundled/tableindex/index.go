@@ -195,7 +195,7 @@ func (x *Index) loadTables(ctx context.Context) {
 		isNew := t.file.metadata.Load() == nil
 		m, err := t.file.loadMetadata()
 		for index := 0; err == nil && index < len(m.partitions) && x.hasRoomForPartition(); index++ {
-			_, err = t.file.loadEntries(&r, &m.partitions[index])
+			_, err = t.file.loadBlockList(&r, &m.partitions[index])
 		}
 		if ctx.Err() != nil || (isNew && err == nil && len(x.loadSignal) > 0) {
 			return
