@@ -54,7 +54,6 @@ var reducedConstants = []Patch{
 	{"internal/store/bundled", "maxSegmentBytes", "128 << 10"},
 	{"internal/store/bundled", "zeroFillStepBytes", "64 << 10"},
 	{"internal/store/bundled/partition", "minMulticastBytes", "100"},
-	{enginePath, "minBytesPerFilterByte", "1"},
 	{"internal/lane", "MaxSmallBytes", "256"},
 	{"internal/lane", "MaxMediumBytes", "8 << 10"},
 	{"internal/lane", "minFragmentBytes", "64"},

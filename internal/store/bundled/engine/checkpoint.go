@@ -222,6 +222,7 @@ func (e *Engine) makeCheckpoint(s *snapshot) error {
 	if err := e.expireOutcomes(); err != nil && e.lifetime.Err() == nil {
 		e.options.Logger.Error("storage could not remove expired outcomes and will retry", "error", e.reportError(err))
 	}
+	e.recordDepth()
 	wakeup.Notify(e.metricsSignal)
 	wakeup.Notify(e.cacheListSignal)
 	return nil

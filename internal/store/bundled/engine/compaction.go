@@ -100,7 +100,8 @@ func (e *Engine) runForcedCompactions() {
 
 // isLevel0Stalled reports whether level 0 has urgentSublevels, and no compaction is about to reduce them.
 func (e *Engine) isLevel0Stalled(sample *pebble.Metrics) bool {
-	return sample.Levels[0].Sublevels >= urgentSublevels && !e.compactions.isAnyRunning(readsLevel0) &&
+	return e.discountSublevels(sample.Levels[0].Sublevels) >= urgentSublevels &&
+		!e.compactions.isAnyRunning(readsLevel0) &&
 		(sample.Levels[0].FillFactor < minScheduledFillFactor || sample.Compact.NumInProgress == 0)
 }
 

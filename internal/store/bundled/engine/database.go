@@ -37,7 +37,7 @@ func getMaxOpenTables(openFileLimit int) int {
 	return min(max(openFileLimit-max(openFileLimit/4, reservedFileCount), minOpenTables), maxOpenTables)
 }
 
-// getBaseLevelBytes returns the size of the level below level 0, which every fourth checkpoint rewrites.
+// getBaseLevelBytes returns the size of the level below level 0, which each compaction of level 0 rewrites.
 // It should hold the rows that are written often, and little else.
 func (o *Options) getBaseLevelBytes() int64 {
 	const minTableCount, preferredTableCount = 2, 32
@@ -56,6 +56,8 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 		return err
 	}
 	e.fs = &pacedFS{FS: e.options.FS, engine: e, limiter: rate.NewLimiter(writeBytesPerSecond, bytesPerSync)}
+	e.depth = e.options.readDepth()
+	e.recordedDepth = e.depth
 	e.tables = e.newTableIndex()
 	options := &pebble.Options{
 		FS:                         e.fs,
@@ -66,7 +68,7 @@ func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
 		CacheSize:                  max(e.options.MemoryBytes*blockCachePercent/100, 1<<20),
 		BytesPerSync:               bytesPerSync,
 		TargetByteDeletionRate:     deleteBytesPerSecond,
-		L0CompactionThreshold:      compactionSublevels,
+		L0CompactionThreshold:      2 * int(e.depth), // Pebble scores twice the depth.
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              e.options.getBaseLevelBytes(),
 		MaxOpenFiles:               getMaxOpenTables(platform.GetOpenFileLimit()) / 2,
@@ -155,7 +157,9 @@ func (e *Engine) readPosition() (Position, bool, error) {
 	return position, true, err
 }
 
-func (e *Engine) getSublevelCount() int64 { return int64(e.db.Metrics().Levels[0].Sublevels) }
+func (e *Engine) getSublevelCount() int64 {
+	return e.discountSublevels(e.db.Metrics().Levels[0].Sublevels)
+}
 
 // classifyError returns an ErrCorrupt if err means that stored data is damaged or missing.
 func classifyError(err error) error {

@@ -90,6 +90,8 @@ type Engine struct {
 	tables        *tableindex.Index
 	pageAdmission *pageAdmission
 	compactions   compactionTracker
+	// depth is that at which Pebble compacts level 0. sublevelCount is a result of discountSublevels.
+	depth         int64
 	sublevelCount atomic.Int64
 	missCapacity  int64
 	missLimiter   *semaphore.Weighted
@@ -158,6 +160,7 @@ type Engine struct {
 	firstPartition atomic.Pointer[uint64]
 	// The remaining fields belong to runCheckpoints.
 	expiredPartitionCount uint64
+	recordedDepth         int64
 	// trimmedThrough is the deadline up to which the stored expiry index is empty.
 	trimmedThrough int64
 	durableStamp   rowcache.Stamp

@@ -31,7 +31,7 @@ const maxCompactionTables = 12
 // EstimateCompactionBytes returns the usual limit of what is written before a compaction frees any space: the dirty
 // rows, which join the tables, and the compaction's output. One out of level 0 can rewrite the next level.
 func (e *Engine) EstimateCompactionBytes() int64 {
-	maxBytes := e.options.getBaseLevelBytes() + maxCompactionTables*int64(e.options.getTableBytes())
+	maxBytes := e.options.getBaseLevelBytes() + (maxCompactionTables+e.depth-minDepth)*int64(e.options.getTableBytes())
 	dirtyBytes := e.dirtyBytes.Load() + e.checkpointingBytes.Load()
 	return dirtyBytes + min(e.tableBytes.Load()+dirtyBytes, maxBytes)
 }

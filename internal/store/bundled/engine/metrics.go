@@ -88,7 +88,7 @@ func (e *Engine) watchDatabase() {
 		e.tables.Refresh(e.db)
 		tableIndexGauge.Set(float64(e.tables.GetUsedBytes()))
 		sample := e.db.Metrics()
-		e.sublevelCount.Store(int64(sample.Levels[0].Sublevels))
+		e.sublevelCount.Store(e.discountSublevels(sample.Levels[0].Sublevels))
 		sublevelsGauge.Set(float64(sample.Levels[0].Sublevels))
 		diskGauge.Set(float64(sample.DiskSpaceUsage()))
 		debtGauge.Set(float64(sample.Compact.EstimatedDebt))

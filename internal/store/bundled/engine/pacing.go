@@ -35,7 +35,7 @@ const (
 	pauseFactor = 2
 	maxPause    = 200 * time.Millisecond
 	pausePerMiB = 16 * time.Millisecond
-	// compactionSublevels starts a compaction of level 0. Its pauses end at urgentSublevels.
+	// The pauses of compactions shrink from compactionSublevels on, and end at urgentSublevels.
 	compactionSublevels = 8
 
 	// writeBufferBytes saves system calls: Pebble writes one block at a time.
