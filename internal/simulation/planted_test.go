@@ -241,15 +241,16 @@ var plantedBugs = []plantedBug{
 		layout: "large", faults: "crash-restart", expected: wrongRow,
 	},
 	{
-		name: "cache-filter-omits-deletes", directory: engineDirectory,
-		original:    "if keyspace(key[0]) != rowKeyspace {\n\t\treturn nil",
-		replacement: "if keyspace(key[0]) != rowKeyspace || internalKey.Kind() != sstable.InternalKeyKindSet {\nreturn nil",
+		name: "cache-index-skips-deletes", directory: "internal/store/bundled/tableindex",
+		original:    "(c.sequence < c.merger.sequence ||",
+		replacement: "((c.sequence < c.merger.sequence && c.kind != pebble.InternalKeyKindDelete) ||",
 		layout:      "large", faults: "pause", expected: wrongRow,
 	},
 	{
-		name: "cache-filter-omits-some-keys", directory: engineDirectory,
-		original: "if index >= commonLength {", replacement: "if index >= commonLength && key[len(key)-1] != '5' {",
-		layout: "large", faults: "pause", expected: wrongRow,
+		name: "cache-filter-omits-some-keys", directory: "internal/store/bundled/tableindex",
+		original:    "if key[0] != w.policy.Keyspace {",
+		replacement: "if key[0] != w.policy.Keyspace || key[len(key)-1] == '5' {",
+		layout:      "large", faults: "pause", expected: wrongRow,
 	},
 	{
 		name: "cache-misses-in-reverse-order", directory: "internal/store/bundled/shard",
