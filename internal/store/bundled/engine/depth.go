@@ -13,7 +13,7 @@ const (
 	depthFileName = "level0-depth"
 	// Pebble compacts a key range of level 0 once that has minDepth to maxDepth tables on top of each other: one for
 	// each baseLevelsPerDepth times the size of the base level in rows.
-	minDepth, maxDepth = 4, 32
+	minDepth, maxDepth = 4, 16
 	baseLevelsPerDepth = 4
 )
 

@@ -11,8 +11,7 @@ import (
 
 func TestLargeStoreKeepsDeeperLevel0FromItsNextStart(t *testing.T) {
 	e := openEngine(t, Options{MemoryBytes: 64 << 10, tableBytes: 16 << 10, isUnpaced: true})
-	const expectedDepth = 2 * urgentSublevels
-	for player := 0; e.recordedDepth < expectedDepth; {
+	for player := 0; e.recordedDepth < maxDepth; {
 		var writes []store.Write
 		for ; len(writes) < 400; player++ {
 			value := make([]byte, 1000)
@@ -25,13 +24,13 @@ func TestLargeStoreKeepsDeeperLevel0FromItsNextStart(t *testing.T) {
 	require.EqualValues(t, minDepth, e.depth)
 
 	e = restartEngine(t, e)
-	require.GreaterOrEqual(t, e.depth, int64(expectedDepth))
-	// The first table goes to a lower level.
-	for range expectedDepth - 2 {
+	require.EqualValues(t, maxDepth, e.depth)
+	// The first tables may go to lower levels.
+	for count := 0; e.db.Metrics().Levels[0].Sublevels <= urgentSublevels; count++ {
+		require.Less(t, count, 2*maxDepth)
 		writePlayers(t, e, "new", 0)
 		makeCheckpoint(t, e)
 	}
-	require.Greater(t, int(e.db.Metrics().Levels[0].Sublevels), urgentSublevels)
 	require.Less(t, e.getSublevelCount(), int64(minDepth))
 	for range e.depth + maxSublevels {
 		writePlayers(t, e, "end", 0)
