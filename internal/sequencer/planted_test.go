@@ -97,6 +97,7 @@ var plantedBugs = []plantedBug{
 		" || read.sequence > r.sequence-uint64(len(r.unacknowledged))", ""},
 	{"batch waits for every read", "machine", "machine/pipeline.go", "m.detachReads()", ""},
 	{"resend reads again", "machine", "resolver/prefetch.go", "r.attachOperands(b, it)", ""},
+	{"successor refuses retries", "machine", "resolver/replay.go", "r.reservations.ReplayLoss(&it.attempt, now)", ""},
 	{"successor forgets deferred entries", "machine", "resolver/replay.go", "r.rememberSkip(it, now)", ""},
 	{"no fence", "machine", "../store/state.go", "if batch.Epoch != state.Epoch {", "if false {"},
 	{"verdict before commit", "machine", "machine/pipeline.go",

@@ -225,3 +225,24 @@ func TestSimulationWithOverloadedKeyDuringUpgradeDelaysTheExcess(t *testing.T) {
 		return s.store.Coverage, s.err
 	})
 }
+
+// The backlog of the failover closes the key before the retries from the previous holder's queue arrive.
+func TestSimulationWithFailoverRefusesNoRetry(t *testing.T) {
+	sequencertest.RunSeeds(t, 2, []string{"refused", "warm takeover"}, func(seed uint64) (map[string]int, error) {
+		s := newLongWindowSimulation(seed)
+		defer s.close()
+		l := s.newHotKeyLoad(0, 3*time.Second)
+		s.repeat(2*time.Millisecond, l.end, func() { l.startOne(nil) })
+		s.runUntil(s.now + 2500*time.Millisecond)
+		// The node does not return, because it could take over again before it has replayed the waiters.
+		s.findHolder().crash(false, time.Hour)
+		for range 1500 {
+			l.startOne(nil)
+		}
+		l.finish()
+		refused := l.finished[txn.StatusRefused]
+		s.require(countAttempts(refused) == len(refused), "%d refused transactions made %d attempts, expected one each",
+			len(refused), countAttempts(refused))
+		return s.store.Coverage, s.err
+	})
+}

@@ -28,6 +28,8 @@ type Attempt struct {
 	Signatures signatures
 	// IsNew says that no earlier entry had the ID of Transaction.
 	IsNew bool
+	// isFormerLoser says that only formerLosers has kept it from being refused.
+	isFormerLoser bool
 	// ReadVersionAge is the time since the commit of the read version. Only AddLoss needs it.
 	ReadVersionAge time.Duration
 }

@@ -164,6 +164,11 @@ func (t *Table) FindRefusal(r *Reservation, attempt *Attempt, now time.Duration)
 	if len(t.longQueues) == 0 || r != nil && r.lossCount > 0 || t.hasLateRetry(attempt, now) {
 		return txn.Refusal{}, false
 	}
+	refusal, isClosed := t.findClosedRead(attempt, now)
+	return refusal, isClosed && !t.formerLosers.takeRetry(attempt, now)
+}
+
+func (t *Table) findClosedRead(attempt *Attempt, now time.Duration) (txn.Refusal, bool) {
 	readCount := len(attempt.ReadHashes) + len(attempt.Transaction.ReadRanges)
 	for index, hash := range truncate(attempt.ReadHashes) {
 		writesKey := readCount < LargeReadCount && slices.Contains(truncate(attempt.MutationHashes), hash)

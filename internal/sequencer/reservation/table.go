@@ -144,6 +144,7 @@ type Table struct {
 	nextQueueSweep  time.Duration
 	longWaiterCount int
 	delayed         delayedVerdicts
+	formerLosers    formerLosers
 	// released has verdicts for the current batch.
 	released    []store.Verdict
 	loadedNodes []*hashNode

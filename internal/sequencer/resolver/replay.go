@@ -47,6 +47,9 @@ func (r *Resolver) Replay(b *Batch, write *pb.Batch, now time.Duration) error {
 		} else if !isNew {
 			r.replayedSkips.forgetSkip(it)
 		}
+		if status == txn.StatusConflict {
+			r.reservations.ReplayLoss(&it.attempt, now)
+		}
 		if status != txn.StatusCommitted {
 			continue
 		}

@@ -108,6 +108,8 @@ type Resolver struct {
 	now           time.Duration
 	reservations  reservation.Table
 	replayedSkips replayedSkips
+	// takeoverTime is the cluster time of the first Resolve.
+	takeoverTime int64
 	// deferredIDs has IDs that were deferred and have no outcome in any batch up to sequence.
 	deferredIDs map[txn.ID]struct{}
 	// firstEnqueueTimes has IDs that this or an earlier holder may have deferred after a prefetch timeout.
@@ -205,6 +207,10 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 	}
 	r.prepared = slices.Delete(r.prepared, 0, 1)
 	r.now = now.Monotonic
+	if r.takeoverTime == 0 {
+		r.takeoverTime = now.Cluster
+		r.reservations.TakeOver(r.now)
+	}
 	r.sequence++
 	r.horizon = max(r.horizon, horizon)
 	write := &pb.Batch{
@@ -290,7 +296,7 @@ func (r *Resolver) decide(b *Batch, it *item, write *pb.Batch, clusterTime int64
 	if len(b.earlierOutcomes) > 0 {
 		b.rememberOutcome(record)
 	}
-	if verdict := (store.Verdict{Origin: it.entry.Origin(), Record: record}); !r.updateReservation(verdict) {
+	if verdict := (store.Verdict{Origin: it.entry.Origin(), Record: record}); !r.updateReservation(it, verdict) {
 		b.Verdicts = append(b.Verdicts, verdict)
 	}
 	return status

@@ -11,6 +11,9 @@ import (
 // maxDeferredIDs limits Resolver.deferredIDs and firstEnqueueTimes, in which an entry that is never resent would stay.
 const maxDeferredIDs = 8192
 
+// relinkDelay is the time after a takeover in which a node may still look up its verdicts instead of receiving them.
+const relinkDelay = 100 * time.Millisecond
+
 // findReservation sets r.attempt and r.reservation for it.
 func (r *Resolver) findReservation(it *item) {
 	r.attempt, it.attempt.IsNew = &it.attempt, it.isNew
@@ -30,9 +33,12 @@ func (r *Resolver) rememberDeferral(id txn.ID) {
 	r.deferredIDs[id] = struct{}{}
 }
 
-// updateReservation records r.outcome, the outcome of r.attempt. It reports whether verdict is withheld.
-func (r *Resolver) updateReservation(verdict store.Verdict) bool {
+// updateReservation records r.outcome, the outcome of it. It reports whether verdict is withheld.
+func (r *Resolver) updateReservation(it *item, verdict store.Verdict) bool {
 	if r.hasLostToWrite() {
+		if it.enqueueTime <= r.takeoverTime+relinkDelay.Microseconds() {
+			r.reservations.AddBacklogLoss(r.attempt, r.now)
+		}
 		r.attempt.ReadVersionAge = r.window.getVersionAge(r.attempt.Transaction.ReadVersion, r.now)
 		return r.delayExcessConflict(verdict) || r.reservations.AddLoss(r.reservation, r.attempt, verdict, r.now)
 	}
