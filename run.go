@@ -219,11 +219,8 @@ func (tx *Txn) commit(ctx context.Context) (*Outcome, error) {
 	}
 	request.ID = tx.ID()
 	tx.compactReadKeys()
-	if tx.db.node != nil && !tx.isRetry {
-		if err := tx.db.node.CheckContention(ctx, request); err != nil {
-			return nil, err
-		}
-	}
+	// Only a transaction with reads can be refused for a key.
+	request.FirstAttempt = !tx.isRetry && len(request.ReadKeys) > 0
 	outcome, err := tx.db.sendCommit(tx.markContext(ctx), request)
 	if err == nil || !errors.Is(err, ErrOutcomeUnknown) {
 		return outcome, err

@@ -63,6 +63,9 @@ func runCommand(ctx context.Context, arguments []string) error {
 	if len(arguments) > 0 && arguments[0] == workerArgument {
 		return loadgen.ServeWorker(ctx, openWorker)
 	}
+	if len(arguments) > 0 && arguments[0] == ledgerArgument {
+		return measureLedger(ctx, arguments[1:])
+	}
 	options, err := parseOptions(arguments)
 	if err != nil {
 		return err

@@ -29,9 +29,11 @@ const (
 	reportDelay = 200 * time.Millisecond
 	// smoothingIntervals is the number of adjustments over which the latency is averaged for the baseline.
 	smoothingIntervals = 6
-	// While jobs run, the pause is briefly multiplied by probeFactor once per probeInterval.
-	probeFactor   = 3
-	probeInterval = 15 * time.Second
+	// While jobs run, the pause is briefly multiplied by probeFactor once per probeInterval. It is then also
+	// probeLatencyFactor times the latency, which ends a queue that the jobs have caused.
+	probeLatencyFactor = 24
+	probeFactor        = 3
+	probeInterval      = 15 * time.Second
 	// jobEndDelay is the time without a job's commit after which the pause is zero. It exceeds a node's longest pause.
 	jobEndDelay = 3 * time.Second
 )
@@ -141,7 +143,7 @@ func (c *JobController) advanceProbe(now time.Duration, isQuiet bool) bool {
 		c.probePause = 0
 	}
 	if c.probePause == 0 && !isQuiet && now >= c.nextProbe {
-		c.probePause = min(probeFactor*max(c.pause, 2*convertLatency(c.smoothed)), maxJobPause)
+		c.probePause = min(max(probeFactor*c.pause, probeLatencyFactor*convertLatency(c.smoothed)), maxJobPause)
 		c.probeEnd, c.probeBaseline = now+c.getLoopDelay()+smoothingIntervals*jobInterval, c.baseline
 	}
 	return c.probePause > 0

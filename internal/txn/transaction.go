@@ -26,6 +26,9 @@ type Transaction struct {
 	Script *Script
 	// Background makes the commit yield to the requests without it. It is not part of the content.
 	Background bool
+	// FirstAttempt says that this is no retry after a conflict, so a node may refuse it for an overloaded key without
+	// the sequencer. It is not part of the content.
+	FirstAttempt bool
 }
 
 // Range is the keys from Start up to but excluding End. An empty End means no upper bound.

@@ -1378,7 +1378,10 @@ type CommitRequest struct {
 	// The idempotency key expires this long after the commit.
 	IdempotencyTtl *durationpb.Duration `protobuf:"bytes,8,opt,name=idempotency_ttl,json=idempotencyTtl,proto3" json:"idempotency_ttl,omitempty"`
 	// Yield to the requests without it, as a job should. It is not part of the content, so a resend may differ in it.
-	Background    bool `protobuf:"varint,11,opt,name=background,proto3" json:"background,omitempty"`
+	Background bool `protobuf:"varint,11,opt,name=background,proto3" json:"background,omitempty"`
+	// This is no retry after a conflict. A node then refuses it for an overloaded key by itself, which leaves more of that
+	// key's capacity to the others. It is not part of the content either.
+	FirstAttempt  bool `protobuf:"varint,12,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1472,6 +1475,13 @@ func (x *CommitRequest) GetIdempotencyTtl() *durationpb.Duration {
 func (x *CommitRequest) GetBackground() bool {
 	if x != nil {
 		return x.Background
+	}
+	return false
+}
+
+func (x *CommitRequest) GetFirstAttempt() bool {
+	if x != nil {
+		return x.FirstAttempt
 	}
 	return false
 }
@@ -3311,7 +3321,7 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\fdelete_range\x18\x03 \x01(\v2\x0f.seqkv.v1.RangeH\x00R\vdeleteRange\x12!\n" +
 	"\x03add\x18\x04 \x01(\v2\r.seqkv.v1.AddH\x00R\x03add\x12*\n" +
 	"\x06script\x18\x14 \x01(\v2\x10.seqkv.v1.ScriptH\x00R\x06scriptB\v\n" +
-	"\toperation\"\xcb\x03\n" +
+	"\toperation\"\xf0\x03\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12,\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fH\x00R\x0eidempotencyKey\x88\x01\x01\x12&\n" +
@@ -3326,7 +3336,8 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x0fidempotency_ttl\x18\b \x01(\v2\x19.google.protobuf.DurationR\x0eidempotencyTtl\x12\x1e\n" +
 	"\n" +
 	"background\x18\v \x01(\bR\n" +
-	"backgroundB\x12\n" +
+	"background\x12#\n" +
+	"\rfirst_attempt\x18\f \x01(\bR\ffirstAttemptB\x12\n" +
 	"\x10_idempotency_keyB\x0f\n" +
 	"\r_read_version\"=\n" +
 	"\x0eCommitResponse\x12+\n" +

@@ -524,6 +524,7 @@ func (m *CommitRequest) CloneVT() *CommitRequest {
 	r.TransactionId = m.TransactionId
 	r.IdempotencyTtl = (*durationpb.Duration)((*durationpb1.Duration)(m.IdempotencyTtl).CloneVT())
 	r.Background = m.Background
+	r.FirstAttempt = m.FirstAttempt
 	if rhs := m.IdempotencyKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1940,6 +1941,9 @@ func (this *CommitRequest) EqualVT(that *CommitRequest) bool {
 		return false
 	}
 	if this.Background != that.Background {
+		return false
+	}
+	if this.FirstAttempt != that.FirstAttempt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3859,6 +3863,16 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstAttempt {
+		i--
+		if m.FirstAttempt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Background {
 		i--
@@ -5977,6 +5991,9 @@ func (m *CommitRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Background {
+		n += 2
+	}
+	if m.FirstAttempt {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9313,6 +9330,26 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Background = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAttempt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FirstAttempt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15891,6 +15928,26 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Background = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAttempt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FirstAttempt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,6 +22,8 @@ const (
 	tagCommitReadVersion    = 3<<3 | byte(protowire.VarintType)
 	tagCommitReadKeys       = 4<<3 | byte(protowire.BytesType)
 	tagCommitMutations      = 7<<3 | byte(protowire.BytesType)
+	tagCommitBackground     = 11<<3 | byte(protowire.VarintType)
+	tagCommitFirstAttempt   = 12<<3 | byte(protowire.VarintType)
 	tagMutationPut          = 1<<3 | byte(protowire.BytesType)
 
 	// Put and Entry have the same first fields.
@@ -96,7 +98,7 @@ func DecodeSimpleRead(data []byte) *txn.ReadRequest {
 }
 
 // DecodeSimpleCommit returns the CommitRequest in data, which it aliases, or nil unless that has only a valid
-// ID, an idempotency key, read keys with their version, and puts without expiry.
+// ID, an idempotency key, read keys with their version, puts without expiry, and flags.
 func DecodeSimpleCommit(data []byte) *txn.Transaction {
 	reader := fieldReader{data}
 	id, err := txn.ParseID(string(reader.takeBytes(tagCommitID)))
@@ -117,6 +119,9 @@ func DecodeSimpleCommit(data []byte) *txn.Transaction {
 			return nil
 		}
 	}
+	background, _ := reader.takeVarint(tagCommitBackground)
+	firstAttempt, _ := reader.takeVarint(tagCommitFirstAttempt)
+	transaction.Background, transaction.FirstAttempt = background != 0, firstAttempt != 0
 	if len(reader.unread) > 0 {
 		return nil
 	}

@@ -24,7 +24,7 @@ func FuzzDirectDecoding(f *testing.F) {
 	read := marshal(f, EncodeReadRequest(txn.ReadRequest{Keys: [][]byte{key, {}}, HasReadVersion: true}))
 	commit := marshal(f, EncodeTransaction(&txn.Transaction{
 		ID: id, IdempotencyKey: []byte{}, ReadVersion: 300, HasReadVersion: true, ReadKeys: [][]byte{key, key},
-		Mutations: []txn.Mutation{put, {Kind: txn.MutationPut, Key: key}},
+		Mutations: []txn.Mutation{put, {Kind: txn.MutationPut, Key: key}}, Background: true, FirstAttempt: true,
 	}))
 	require.NotNil(f, DecodeSimpleRead(read))
 	require.NotNil(f, DecodeSimpleCommit(commit))

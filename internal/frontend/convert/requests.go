@@ -109,6 +109,7 @@ func EncodeTransaction(transaction *txn.Transaction) *seqkvv1.CommitRequest {
 		Conditions:     mapSlice(transaction.Conditions, encodeCondition),
 		Mutations:      appendScript(mapSlice(transaction.Mutations, encodeMutation), transaction.Script),
 		Background:     transaction.Background,
+		FirstAttempt:   transaction.FirstAttempt,
 	}
 }
 
@@ -138,6 +139,7 @@ func DecodeTransaction(message *seqkvv1.CommitRequest) (*txn.Transaction, error)
 		Mutations:      mapSlice(mutations, decodeMutation),
 		Script:         script,
 		Background:     message.Background,
+		FirstAttempt:   message.FirstAttempt,
 	}, nil
 }
 
