@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/lane"
@@ -50,7 +51,12 @@ func (n *Node) admit(ctx context.Context, size int, hasReadVersion, isBackground
 // pauseJob delays the answer to a job's commit, which slows a caller that waits for it. A pause before the commit
 // would age its reads instead.
 func (n *Node) pauseJob(ctx context.Context, permit flow.Permit, cost int) {
-	if pause := n.limiter.DrawJobPause(permit, cost); pause > 0 {
+	pause := n.limiter.DrawJobPause(permit, cost)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		// A network client that reached its deadline would not learn the outcome.
+		pause = min(pause, time.Until(deadline)/2)
+	}
+	if pause > 0 {
 		jobPauseSeconds.Add(pause.Seconds())
 		wakeup.Sleep(ctx, pause)
 	}
