@@ -188,7 +188,9 @@ type Replication struct {
 	// On a standby: State.update_count when its follower last showed that it works.
 	Renewal uint64 `protobuf:"varint,10,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	// Set if a promotion began the term.
-	Promotion     *Promotion `protobuf:"bytes,11,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	Promotion *Promotion `protobuf:"bytes,11,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	// The ID of the first primary, which all clusters that descend from it have.
+	LineageId     string `protobuf:"bytes,12,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +300,13 @@ func (x *Replication) GetPromotion() *Promotion {
 		return x.Promotion
 	}
 	return nil
+}
+
+func (x *Replication) GetLineageId() string {
+	if x != nil {
+		return x.LineageId
+	}
+	return ""
 }
 
 // Promotion is the gap in the versions of a promoted cluster.
@@ -478,7 +487,9 @@ type CopyProgress struct {
 	RowEnd     []byte `protobuf:"bytes,1,opt,name=row_end,json=rowEnd,proto3" json:"row_end,omitempty"`
 	HasAllRows bool   `protobuf:"varint,2,opt,name=has_all_rows,json=hasAllRows,proto3" json:"has_all_rows,omitempty"`
 	// It has the outcomes of the IDs below outcome_end.
-	OutcomeEnd    []byte `protobuf:"bytes,3,opt,name=outcome_end,json=outcomeEnd,proto3" json:"outcome_end,omitempty"`
+	OutcomeEnd []byte `protobuf:"bytes,3,opt,name=outcome_end,json=outcomeEnd,proto3" json:"outcome_end,omitempty"`
+	// The size below which rows go through the log, and the least size of a bulk load.
+	MinBulkBytes  int64 `protobuf:"varint,4,opt,name=min_bulk_bytes,json=minBulkBytes,proto3" json:"min_bulk_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,6 +543,13 @@ func (x *CopyProgress) GetOutcomeEnd() []byte {
 		return x.OutcomeEnd
 	}
 	return nil
+}
+
+func (x *CopyProgress) GetMinBulkBytes() int64 {
+	if x != nil {
+		return x.MinBulkBytes
+	}
+	return 0
 }
 
 // Succession is the position at which a cluster became the primary.
@@ -627,8 +645,12 @@ type ReplicationUpdate struct {
 	IsStandbyCopying bool                 `protobuf:"varint,6,opt,name=is_standby_copying,json=isStandbyCopying,proto3" json:"is_standby_copying,omitempty"`
 	Failure          string               `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
 	Succession       *Succession          `protobuf:"bytes,8,opt,name=succession,proto3" json:"succession,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a cluster that has none.
+	LineageId string `protobuf:"bytes,9,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	// ACTION_BEGIN_COPY: that of CopyProgress.
+	MinBulkBytes  int64 `protobuf:"varint,10,opt,name=min_bulk_bytes,json=minBulkBytes,proto3" json:"min_bulk_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicationUpdate) Reset() {
@@ -717,6 +739,20 @@ func (x *ReplicationUpdate) GetSuccession() *Succession {
 	return nil
 }
 
+func (x *ReplicationUpdate) GetLineageId() string {
+	if x != nil {
+		return x.LineageId
+	}
+	return ""
+}
+
+func (x *ReplicationUpdate) GetMinBulkBytes() int64 {
+	if x != nil {
+		return x.MinBulkBytes
+	}
+	return 0
+}
+
 // ReplicatedChanges is the part of a standby's Batch that comes from the primary.
 type ReplicatedChanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -802,7 +838,7 @@ var File_seqkv_wire_v1_replication_proto protoreflect.FileDescriptor
 
 const file_seqkv_wire_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x1fseqkv/wire/v1/replication.proto\x12\rseqkv.wire.v1\"\xc6\x04\n" +
+	"\x1fseqkv/wire/v1/replication.proto\x12\rseqkv.wire.v1\"\xe5\x04\n" +
 	"\vReplication\x123\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1f.seqkv.wire.v1.Replication.RoleR\x04role\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
@@ -817,7 +853,9 @@ const file_seqkv_wire_v1_replication_proto_rawDesc = "" +
 	"succession\x12\x18\n" +
 	"\arenewal\x18\n" +
 	" \x01(\x04R\arenewal\x126\n" +
-	"\tpromotion\x18\v \x01(\v2\x18.seqkv.wire.v1.PromotionR\tpromotion\"M\n" +
+	"\tpromotion\x18\v \x01(\v2\x18.seqkv.wire.v1.PromotionR\tpromotion\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18\f \x01(\tR\tlineageId\"M\n" +
 	"\x04Role\x12\x10\n" +
 	"\fROLE_PRIMARY\x10\x00\x12\x10\n" +
 	"\fROLE_STANDBY\x10\x01\x12\x0f\n" +
@@ -833,20 +871,21 @@ const file_seqkv_wire_v1_replication_proto_rawDesc = "" +
 	"\x13ReplicationPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"j\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"\x90\x01\n" +
 	"\fCopyProgress\x12\x17\n" +
 	"\arow_end\x18\x01 \x01(\fR\x06rowEnd\x12 \n" +
 	"\fhas_all_rows\x18\x02 \x01(\bR\n" +
 	"hasAllRows\x12\x1f\n" +
 	"\voutcome_end\x18\x03 \x01(\fR\n" +
-	"outcomeEnd\"\xe9\x01\n" +
+	"outcomeEnd\x12$\n" +
+	"\x0emin_bulk_bytes\x18\x04 \x01(\x03R\fminBulkBytes\"\xe9\x01\n" +
 	"\n" +
 	"Succession\x12<\n" +
 	"\vpredecessor\x18\x01 \x01(\v2\x1a.seqkv.wire.v1.PeerClusterR\vpredecessor\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
 	"\x14predecessor_sequence\x18\x03 \x01(\x04R\x13predecessorSequence\x12-\n" +
 	"\x12successor_sequence\x18\x04 \x01(\x04R\x11successorSequence\x12!\n" +
-	"\fis_promotion\x18\x05 \x01(\bR\visPromotion\"\xed\x04\n" +
+	"\fis_promotion\x18\x05 \x01(\bR\visPromotion\"\xb2\x05\n" +
 	"\x11ReplicationUpdate\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.seqkv.wire.v1.ReplicationUpdate.ActionR\x06action\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
@@ -857,7 +896,11 @@ const file_seqkv_wire_v1_replication_proto_rawDesc = "" +
 	"\afailure\x18\a \x01(\tR\afailure\x129\n" +
 	"\n" +
 	"succession\x18\b \x01(\v2\x19.seqkv.wire.v1.SuccessionR\n" +
-	"succession\"\xe4\x01\n" +
+	"succession\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18\t \x01(\tR\tlineageId\x12$\n" +
+	"\x0emin_bulk_bytes\x18\n" +
+	" \x01(\x03R\fminBulkBytes\"\xe4\x01\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vACTION_READ\x10\x00\x12\x11\n" +
 	"\rACTION_ATTACH\x10\x01\x12\x11\n" +

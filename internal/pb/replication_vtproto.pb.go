@@ -36,6 +36,7 @@ func (m *Replication) CloneVT() *Replication {
 	r.Succession = m.Succession.CloneVT()
 	r.Renewal = m.Renewal
 	r.Promotion = m.Promotion.CloneVT()
+	r.LineageId = m.LineageId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -112,6 +113,7 @@ func (m *CopyProgress) CloneVT() *CopyProgress {
 	}
 	r := new(CopyProgress)
 	r.HasAllRows = m.HasAllRows
+	r.MinBulkBytes = m.MinBulkBytes
 	if rhs := m.RowEnd; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -167,6 +169,8 @@ func (m *ReplicationUpdate) CloneVT() *ReplicationUpdate {
 	r.IsStandbyCopying = m.IsStandbyCopying
 	r.Failure = m.Failure
 	r.Succession = m.Succession.CloneVT()
+	r.LineageId = m.LineageId
+	r.MinBulkBytes = m.MinBulkBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -244,6 +248,9 @@ func (this *Replication) EqualVT(that *Replication) bool {
 		return false
 	}
 	if !this.Promotion.EqualVT(that.Promotion) {
+		return false
+	}
+	if this.LineageId != that.LineageId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -346,6 +353,9 @@ func (this *CopyProgress) EqualVT(that *CopyProgress) bool {
 	if string(this.OutcomeEnd) != string(that.OutcomeEnd) {
 		return false
 	}
+	if this.MinBulkBytes != that.MinBulkBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -415,6 +425,12 @@ func (this *ReplicationUpdate) EqualVT(that *ReplicationUpdate) bool {
 		return false
 	}
 	if !this.Succession.EqualVT(that.Succession) {
+		return false
+	}
+	if this.LineageId != that.LineageId {
+		return false
+	}
+	if this.MinBulkBytes != that.MinBulkBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -487,6 +503,13 @@ func (m *Replication) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LineageId) > 0 {
+		i -= len(m.LineageId)
+		copy(dAtA[i:], m.LineageId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LineageId)))
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.Promotion != nil {
 		size, err := m.Promotion.MarshalToSizedBufferVT(dAtA[:i])
@@ -748,6 +771,11 @@ func (m *CopyProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinBulkBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinBulkBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.OutcomeEnd) > 0 {
 		i -= len(m.OutcomeEnd)
 		copy(dAtA[i:], m.OutcomeEnd)
@@ -872,6 +900,18 @@ func (m *ReplicationUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinBulkBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinBulkBytes))
+		i--
+		dAtA[i] = 0x50
+	}
+	if len(m.LineageId) > 0 {
+		i -= len(m.LineageId)
+		copy(dAtA[i:], m.LineageId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LineageId)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.Succession != nil {
 		size, err := m.Succession.MarshalToSizedBufferVT(dAtA[:i])
@@ -1060,6 +1100,10 @@ func (m *Replication) SizeVT() (n int) {
 		l = m.Promotion.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.LineageId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1136,6 +1180,9 @@ func (m *CopyProgress) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MinBulkBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinBulkBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1199,6 +1246,13 @@ func (m *ReplicationUpdate) SizeVT() (n int) {
 	if m.Succession != nil {
 		l = m.Succession.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.LineageId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MinBulkBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinBulkBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1569,6 +1623,38 @@ func (m *Replication) UnmarshalVT(dAtA []byte) error {
 			if err := m.Promotion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LineageId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LineageId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -2021,6 +2107,25 @@ func (m *CopyProgress) UnmarshalVT(dAtA []byte) error {
 				m.OutcomeEnd = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinBulkBytes", wireType)
+			}
+			m.MinBulkBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinBulkBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2453,6 +2558,57 @@ func (m *ReplicationUpdate) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LineageId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LineageId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinBulkBytes", wireType)
+			}
+			m.MinBulkBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinBulkBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3027,6 +3183,42 @@ func (m *Replication) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LineageId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.LineageId = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3480,6 +3672,25 @@ func (m *CopyProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OutcomeEnd = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinBulkBytes", wireType)
+			}
+			m.MinBulkBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinBulkBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3916,6 +4127,61 @@ func (m *ReplicationUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LineageId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.LineageId = stringValue
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinBulkBytes", wireType)
+			}
+			m.MinBulkBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinBulkBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
@@ -50,6 +51,7 @@ func (p *progressTracker) observeState(state *pb.State) (batchAge, entryAge time
 func (s *Server) getStatus(ctx context.Context) *pb.StoreStatus {
 	for start := time.Now(); ; {
 		status := s.store.GetStatus(ctx)
+		status.Warnings = append(status.Warnings, store.ListReplicationWarnings(status.State, s.store.Now())...)
 		batchAge, entryAge := s.progress.observeState(status.State)
 		if status.QueueDepth == 0 || entryAge < txn.MaxQueueWait {
 			return status

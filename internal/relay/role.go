@@ -60,7 +60,10 @@ func (s *Server) checkTakesCommits() error {
 
 // manageSnapshot releases a new long snapshot again if it had to be fresh and may not be.
 func (s *Server) manageSnapshot(ctx context.Context, request *pb.SnapshotRequest) (*pb.SnapshotResult, error) {
-	if request.Kind != pb.SnapshotRequest_KIND_CREATE || request.AcceptsLag {
+	if request.AcceptsLag && s.view.Load().GetState().GetRestoring() {
+		// The snapshot would outlast the copy, and lack rows.
+		return nil, errRestoring
+	} else if request.Kind != pb.SnapshotRequest_KIND_CREATE || request.AcceptsLag {
 		return s.backend.ManageSnapshot(ctx, request)
 	}
 	generation := s.getRoleGeneration()

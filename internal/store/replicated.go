@@ -43,7 +43,8 @@ func applyReplicated(state *pb.State, batch *pb.Batch) {
 		term, succession.PredecessorSequence = term+1, current.StandbySequence
 	}
 	state.Replication = &pb.Replication{
-		Term: term, Succession: succession, Promotion: &pb.Promotion{LastVersion: state.Version, BaseVersion: batch.LastVersion},
+		LineageId: current.LineageId, Term: term, Succession: succession,
+		Promotion: &pb.Promotion{LastVersion: state.Version, BaseVersion: batch.LastVersion},
 	}
 	// Views follow the updates.
 	state.UpdateCount++

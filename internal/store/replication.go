@@ -48,6 +48,19 @@ func NewStandbyError(state *pb.State) error {
 		description, peer.GetClusterId(), strings.Join(peer.GetAddresses(), ","))
 }
 
+// FindPeerSequence returns the last batch of the cluster with state that its standby or its promoted successor is known to
+// have. The later ones are needed to catch up, or to list the lost commits.
+func FindPeerSequence(state *pb.State) (sequence uint64, isFound bool) {
+	switch replication := state.GetReplication(); {
+	case replication.GetPeer() == nil || replication.Role == pb.Replication_ROLE_STANDBY:
+		return 0, false
+	case replication.Role == pb.Replication_ROLE_DEPOSED:
+		return replication.Succession.GetPredecessorSequence(), true
+	default:
+		return replication.Position.GetSequence(), true
+	}
+}
+
 // checkNoPeer returns an error unless the cluster with state is a primary without a standby.
 func checkNoPeer(state *pb.State, operation string) error {
 	if !IsPrimary(state) {
@@ -84,6 +97,7 @@ func applyReplicationUpdate(state *pb.State, update *pb.Update) error {
 			"version %d, restoring=%t and the peer %q", request.Action, request.Term, request.Peer.ClusterId, change.next.Role,
 			change.next.Term, state.Epoch, state.Version, state.Restoring, change.next.Peer.GetClusterId())
 	}
+	change.next.LineageId = cmp.Or(state.Replication.GetLineageId(), change.request.LineageId)
 	state.Replication = change.next
 	return nil
 }
@@ -178,7 +192,8 @@ func (c *roleChange) beginCopy() bool {
 		return c.hasRole(pb.Replication_ROLE_STANDBY)
 	}
 	c.next = &pb.Replication{
-		Role: pb.Replication_ROLE_STANDBY, Term: c.request.Term, Peer: c.request.Peer, Copy: &pb.CopyProgress{},
+		Role: pb.Replication_ROLE_STANDBY, Term: c.request.Term, Peer: c.request.Peer,
+		Copy: &pb.CopyProgress{MinBulkBytes: c.request.MinBulkBytes},
 	}
 	c.state.Restoring = true
 	c.raiseEpoch()

@@ -41,7 +41,12 @@ func (e *Engine) applyBatches(ctx context.Context, batches []*store.Changes, met
 		defer e.bulkMutex.Unlock()
 		batches = slices.Clone(batches)
 	}
-	return e.writeSnapshots(writeOptions{isAccessed: true}, func(latest *snapshot) ([]*snapshot, error) {
+	// The snapshots of a standby's copy have the versions of its primary, but only a part of the rows.
+	isCopy := func(changes *store.Changes) bool {
+		return changes.Batch.Replicated != nil && changes.Batch.Restore != nil
+	}
+	options := writeOptions{isAccessed: true, discardsHistory: slices.ContainsFunc(batches, isCopy)}
+	return e.writeSnapshots(options, func(latest *snapshot) ([]*snapshot, error) {
 		snapshots := make([]*snapshot, len(batches))
 		for index, changes := range batches {
 			latest = latest.newSuccessor()

@@ -76,7 +76,7 @@ func (f *FeedRetention) saveMarker(directory *datadir.Directory) {
 // updateHold returns the hold of each of replicaCount replicas, given the limit of all. It also returns the
 // index of the oldest mark that a later call can need.
 func (f *FeedRetention) updateHold(
-	view *membership.View, marks []mark, limit logSize, replicaCount int,
+	view *membership.View, state *pb.State, marks []mark, limit logSize, replicaCount int,
 ) (hold feedHold, markIndex int) {
 	f.hasFeed.Store(f.hasBegun.Swap(false) || f.openCount.Load() > 0)
 	if f.Duration == 0 || replicaCount == 0 {
@@ -88,11 +88,14 @@ func (f *FeedRetention) updateHold(
 			f.lastFeedTime = now
 		}
 	}
-	if !f.isHolding(now) {
+	markIndex = findMark(marks, math.MaxUint64, now.Add(-f.Duration))
+	if sequence, hasPeer := store.FindPeerSequence(state); hasPeer {
+		markIndex = min(markIndex, findMark(marks, sequence, now))
+	} else if !f.isHolding(now) {
 		limit.byteCount = min(limit.byteCount, store.IdleFeedBytes)
 	}
 	hold.limit = limit.divide(replicaCount)
-	markIndex = max(findMark(marks, math.MaxUint64, now.Add(-f.Duration)), findMark(marks, f.releasedSequence.Load(), now))
+	markIndex = max(markIndex, findMark(marks, f.releasedSequence.Load(), now))
 	if markIndex >= 0 {
 		hold.released = marks[markIndex].state
 	}

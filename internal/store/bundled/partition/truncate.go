@@ -130,7 +130,7 @@ func (s *Set) RunTruncation(ctx context.Context, feeds *FeedRetention) {
 			majorityDurable = marks[index].state
 		}
 		limit := s.getRetentionLimit(replicas)
-		hold, holdIndex := feeds.updateHold(view, marks, limit, len(replicas))
+		hold, holdIndex := feeds.updateHold(view, state, marks, limit, len(replicas))
 		if index := findMark(marks, all, maxTime); index >= 0 {
 			allDurable, marks = marks[index].state, marks[min(index, holdIndex):]
 		}

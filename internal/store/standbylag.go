@@ -1,0 +1,36 @@
+package store
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/pb"
+)
+
+// MaxStandbyLag is the lag above which a standby is behind. It exceeds txn.ProgressInterval plus a failover.
+const MaxStandbyLag = 5 * time.Second
+
+// GetStandbyLag returns the age at now of the last batch that the standby of replication is known to have.
+func GetStandbyLag(replication *pb.Replication, now int64) (lag time.Duration, isKnown bool) {
+	batchTime := replication.GetPosition().GetTime()
+	return time.Duration(max(now-batchTime, 0)) * time.Microsecond, batchTime != 0 && replication.GetPeer() != nil
+}
+
+// ListReplicationWarnings returns the warnings of a status about the pair of the cluster with state, at its time now.
+func ListReplicationWarnings(state *pb.State, now int64) (warnings []string) {
+	replication := state.GetReplication()
+	switch lag, isKnown := GetStandbyLag(replication, now); {
+	case replication.GetFailure() != "":
+		// The failure may name a key.
+		warnings = append(warnings, "the standby cluster has stopped; 'seqkv standby status' says why")
+	case replication.GetIsStandbyCopying():
+		warnings = append(warnings, "the standby cluster is still copying, and cannot take over")
+	case isKnown && lag > MaxStandbyLag:
+		warnings = append(warnings, fmt.Sprintf("the standby cluster is %s behind", lag.Round(time.Second)))
+	}
+	if succession := replication.GetSuccession(); succession.GetIsPromotion() && IsPrimary(state) {
+		warnings = append(warnings, fmt.Sprintf("the former primary %q is not fenced yet, and may take commits; if it is "+
+			"gone for good, run 'seqkv standby remove'", succession.Predecessor.GetClusterId()))
+	}
+	return warnings
+}
