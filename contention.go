@@ -9,5 +9,5 @@ func (b *embeddedBackend) Commit(ctx context.Context, transaction *Transaction) 
 			return nil, err
 		}
 	}
-	return b.Node.Commit(ctx, transaction)
+	return b.localNode.Commit(ctx, transaction)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/metrics"
-	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -19,7 +18,7 @@ import (
 type DB struct {
 	backend backend
 	// node is nil after Dial, where the remote node does the admission control.
-	node     *node.Node
+	node     localNode
 	isClosed atomic.Bool
 }
 

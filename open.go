@@ -7,8 +7,12 @@ import (
 	"os"
 	"time"
 
+	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
+	"github.com/seqkv/seqkv/internal/activity"
+	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/node"
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -79,11 +83,40 @@ func Open(ctx context.Context, config Config) (*DB, error) {
 			config.OnSequencing(active)
 		}
 	}
-	if embedded.Node, err = node.Open(ctx, nodeConfig); err != nil {
+	if embedded.localNode, err = openNode(ctx, nodeConfig); err != nil {
 		embedded.procsLimit.release()
 		return nil, err
 	}
-	return &DB{backend: embedded, node: embedded.Node}, nil
+	return &DB{backend: embedded, node: embedded.localNode}, nil
+}
+
+// localNode is a node.Node or a node.Pair.
+type localNode interface {
+	Read(context.Context, txn.ReadRequest) (*txn.ReadResponse, error)
+	Scan(context.Context, txn.ScanRequest) (*txn.ScanResponse, error)
+	Commit(context.Context, *txn.Transaction) (*txn.Outcome, error)
+	GetOutcome(context.Context, txn.ID) (*txn.Outcome, error)
+	LookupOutcome(context.Context, txn.ID) (*txn.Outcome, error)
+	Watch(context.Context, txn.WatchRequest) (txn.Watcher, error)
+	CreateSnapshot(context.Context) (txn.SnapshotID, error)
+	ReleaseSnapshot(context.Context, txn.SnapshotID) error
+	GetStatus(context.Context) (*pb.StoreStatus, *pb.SequencerStatus, error)
+	GetTop(context.Context, activity.Request) (*seqkvv1.Top, error)
+	NewID() txn.ID
+	Close() error
+	CheckOpen() error
+	CheckReady() error
+	ReserveAdmission(context.Context) (*flow.Reservation, error)
+	CheckContention(context.Context, *txn.Transaction) error
+}
+
+func openNode(ctx context.Context, config node.Config) (localNode, error) {
+	options := node.GetStandbyOptions(ctx)
+	if len(options.StoreAddresses) > 0 {
+		return node.OpenPair(ctx, config, options.StoreAddresses)
+	}
+	config.AcceptsLag = options.AcceptsLag
+	return node.Open(ctx, config)
 }
 
 func (c *Config) newNodeConfig() (node.Config, error) {
@@ -124,14 +157,14 @@ func (c *Config) newNodeConfig() (node.Config, error) {
 }
 
 type embeddedBackend struct {
-	*node.Node
+	localNode
 	procsLimit *procsLimit
 }
 
 func (b *embeddedBackend) GetStatus(ctx context.Context) (*ClusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.CallTimeout)
 	defer cancel()
-	store, sequencer, err := b.Node.GetStatus(ctx)
+	store, sequencer, err := b.localNode.GetStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -140,5 +173,5 @@ func (b *embeddedBackend) GetStatus(ctx context.Context) (*ClusterStatus, error)
 
 func (b *embeddedBackend) Close() error {
 	defer b.procsLimit.release()
-	return b.Node.Close()
+	return b.localNode.Close()
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/seqkv/seqkv/internal/buildinfo"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/grpc"
+	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/platform"
 )
 
@@ -63,6 +64,13 @@ func newNodeCommand(app *application) *cobra.Command {
 	flags.Var((*byteSize)(&budgetBytes), "api-memory", "limit on the calls, replies and events of all clients")
 	nice := flags.Int("nice", defaultNodeNice,
 		"nice value that the node takes if it may and was started without one; counts only within its cgroup")
+	// These two are hidden like the command standby.
+	var standbyOptions node.StandbyOptions
+	flags.StringSliceVar(&standbyOptions.StoreAddresses, "standby-stores", nil,
+		"addresses of store processes of the other cluster of a pair; the node uses whichever is the primary")
+	flags.BoolVar(&standbyOptions.AcceptsLag, "accept-lag", false, "serve reads from a standby, which lack its lag")
+	_, _ = flags.MarkHidden("standby-stores"), flags.MarkHidden("accept-lag")
+	command.MarkFlagsMutuallyExclusive("standby-stores", "accept-lag")
 	adminFlags := addAdminFlags(command)
 	_ = command.MarkFlagRequired("stores")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -71,7 +79,8 @@ func newNodeCommand(app *application) *cobra.Command {
 			platform.SetDefaultNice(*nice)
 		}
 		defer runtime.KeepAlive(make([]byte, nodeBallastBytes))
-		return app.runNode(command.Context(), config, listenAddress, respAddress, budgetBytes, adminFlags)
+		ctx := node.WithStandbyOptions(command.Context(), standbyOptions)
+		return app.runNode(ctx, config, listenAddress, respAddress, budgetBytes, adminFlags)
 	}
 	return command
 }

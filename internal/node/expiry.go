@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -25,7 +26,13 @@ type expirer interface {
 	requestExpiry(ctx context.Context, items []txn.Item) error
 }
 
-func (n *Node) getExpiryClock() int64 { return n.store.GetExpiryClock() }
+func (n *Node) getExpiryClock() int64 {
+	if n.acceptsLag && !store.IsPrimary(n.getState()) {
+		// Only the primary deletes expired keys, and the standby shows them until it has applied that.
+		return 0
+	}
+	return n.store.GetExpiryClock()
+}
 
 // requestExpiry sends a transaction that reads items, whose expired keys the sequencer deletes first. Its read
 // version is in the future, so it conflicts, and unlike a conflict with a write reserves no key.

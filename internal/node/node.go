@@ -19,6 +19,7 @@ import (
 	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -40,15 +41,22 @@ type Config struct {
 	AdmissionTimeout time.Duration
 	// OnSequencing, if set, is told whether this node is the standby or holder of the lease.
 	OnSequencing func(active bool)
+	// AcceptsLag is that of client.Config.
+	AcceptsLag bool
+
+	// onView, if set, is called after each change of the view. It must not block.
+	onView func()
 }
 
 // Node is safe for concurrent use. Its calls return within 5 s, and its errors are *txn.Error.
 type Node struct {
-	origin    uint64
-	store     *client.Client
-	candidacy *candidacy
-	waiters   waiterTable
-	lookups   lookupQueue
+	origin uint64
+	// acceptsLag is that of Config.
+	acceptsLag bool
+	store      *client.Client
+	candidacy  *candidacy
+	waiters    waiterTable
+	lookups    lookupQueue
 	// closedKeys spares the sequencer the first attempts that it would refuse.
 	closedKeys closedKeys
 	limiter    *flow.Limiter
@@ -76,7 +84,7 @@ func GetDefaultName() string {
 func Open(ctx context.Context, config Config) (*Node, error) {
 	config.Name = cmp.Or(config.Name, GetDefaultName())
 	n := &Node{
-		origin: newOrigin(), lookups: newLookupQueue(),
+		origin: newOrigin(), lookups: newLookupQueue(), acceptsLag: config.AcceptsLag,
 		fallbackResends: rate.NewLimiter(fallbackResendRate, fallbackResendRate),
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -89,7 +97,12 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 		func(latency time.Duration) flow.Delays { return n.store.MeasureQueues(latency) })
 	n.store = client.New(client.Config{
 		Endpoint: endpoint, Addresses: config.StoreAddresses, RelayAddress: config.RelayAddress, Verdicts: verdictHandler{n},
-		OnOffer: n.candidacy.AcceptOffer, OnView: n.candidacy.ObserveView, Wakeups: &n.limiter.Wakeups,
+		OnOffer: n.candidacy.AcceptOffer, Wakeups: &n.limiter.Wakeups, AcceptsLag: config.AcceptsLag,
+		OnView: func(view *pb.View) {
+			if n.candidacy.ObserveView(view); config.onView != nil {
+				config.onView()
+			}
+		},
 	})
 	if err := n.store.Start(ctx); err != nil {
 		n.cancel()
@@ -139,6 +152,10 @@ func (n *Node) CheckReady() error {
 		return client.ErrClosed
 	case connectionErr != nil:
 		return txn.AsError(connectionErr)
+	case !store.IsPrimary(n.getState()):
+		if !n.acceptsLag || n.getState().Restoring {
+			return store.NewStandbyError(n.getState())
+		}
 	case n.store.GetView().State.GetHolder() == nil:
 		return txn.ErrUnavailable.Withf("no node holds the sequencer lease")
 	}
@@ -151,7 +168,9 @@ func (n *Node) GetStatus(ctx context.Context) (*pb.StoreStatus, *pb.SequencerSta
 	if err != nil {
 		return nil, nil, err
 	}
-	if storeStatus.Sequencer == nil {
+	if !store.IsPrimary(storeStatus.State) {
+		storeStatus.Warnings = append(storeStatus.Warnings, store.NewStandbyError(storeStatus.State).Error())
+	} else if storeStatus.Sequencer == nil {
 		storeStatus.Warnings = append(storeStatus.Warnings, "sequencer did not answer: no link to a sequencer")
 	}
 	return storeStatus, storeStatus.Sequencer, nil

@@ -67,6 +67,6 @@ func IsRefusal(err *txn.Error) bool {
 		txn.CodePermissionDenied:
 		return true
 	default:
-		return false
+		return errors.Is(err, txn.ErrStandby)
 	}
 }
