@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled"
 )
@@ -67,7 +68,9 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 		config.FeedRetention, config.OwnsProcess = settings.feedRetention, app.ownsProcess
 		config.MemoryBytes, config.LeaseDuration, config.OutcomeRetention = settings.memoryBytes,
 			settings.leaseDuration, settings.outcomeRetention
-		settings.limitHeap(config.GetOffHeapBytes())
+		if settings.limitHeap(config.GetOffHeapBytes()); app.ownsProcess {
+			platform.AdviseHugeHeap()
+		}
 		return bundled.Open(config)
 	}
 }

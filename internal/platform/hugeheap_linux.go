@@ -1,0 +1,28 @@
+package platform
+
+import (
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// Below minHugeHeapBytes a heap is freed quickly anyway, and huge pages would waste a notable share of it.
+	minHugeHeapBytes = 512 << 20
+	// maxHugeHeapBytes and hugeHeapDivisor, for the memory of the machine, limit the address space that is committed.
+	maxHugeHeapBytes = 4 << 30
+	hugeHeapDivisor  = 8
+)
+
+// AdviseHugeHeap asks for huge pages for the Go heap, up to its memory limit. The kernel frees the memory of a killed
+// process before it closes the sockets, which takes its peers 170 ms per GB in small pages. Call it before the heap has
+// grown. See journal/restarts.md.
+func AdviseHugeHeap() {
+	byteCount := min(debug.SetMemoryLimit(-1), GetMemoryBytes()/hugeHeapDivisor, maxHugeHeapBytes)
+	if byteCount < minHugeHeapBytes {
+		return
+	}
+	// The runtime does not touch new memory, and later reuses the lowest free addresses. The advice stays with them.
+	_ = unix.Madvise(make([]byte, byteCount), unix.MADV_HUGEPAGE)
+	debug.FreeOSMemory()
+}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package platform
+
+// AdviseHugeHeap has no effect on this system.
+func AdviseHugeHeap() {}
