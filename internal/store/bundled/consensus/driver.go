@@ -110,6 +110,9 @@ func (l *Log) runTicker() {
 			r.isDiskFull = l.isSpaceLow.Load() || l.isWriteRefused.Load()
 			r.hasHungRead = l.hungReadCount.Load() > 0
 			r.isPairCommitEnabled = l.config.HasPairCommit != nil && l.config.HasPairCommit()
+			if l.config.GetPreferredLeader != nil {
+				r.preferredName = l.config.GetPreferredLeader()
+			}
 			r.tick()
 			if r.now%housekeepingTicks == 0 {
 				l.closeIdleLinks()

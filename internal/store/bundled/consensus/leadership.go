@@ -24,6 +24,8 @@ const (
 	quorumTimeoutTicks = 200
 	// staggerTicks separates the first campaigns of the voters, which avoids split votes.
 	staggerTicks = 3
+	// skewTicks is the difference between the times at which two followers notice the same silence.
+	skewTicks = 2
 	// preVoteRetryTicks is the least interval between pre-votes. They disturb no leader.
 	preVoteRetryTicks = 5
 	// electionTimeoutTicks is the time for one election. It doubles with each consecutive failure,
@@ -43,7 +45,9 @@ type leadership struct {
 	leaderID uint64
 	// formerLeaderID is the last leader that this replica knew.
 	formerLeaderID uint64
-	role           raft.StateType
+	// preferredName is the last result of Config.GetPreferredLeader.
+	preferredName string
+	role          raft.StateType
 	// resignedTerm is the last term whose leader has resigned. Its late appends are ignored.
 	resignedTerm uint64
 	// leaderTick is when the leader was last heard from. silentTicks is the later ticks in contact with a quorum,
@@ -153,12 +157,12 @@ func (r *replica) awaitElection() {
 }
 
 // scheduleCampaign sets the time of the first campaign after the loss of a leader. The voters take
-// turns in the order of the membership; a former leader that is still running goes first.
+// turns in the order of the membership; a former leader that is still running goes first, and then the preferred voter.
 func (r *replica) scheduleCampaign() {
 	r.campaignTick = r.now
-	if r.formerLeaderID != r.id {
+	if r.formerLeaderID != r.id && r.name != r.preferredName {
 		rank := countVoters(r.getMembership(), func(member *logpb.Member) bool {
-			return member.Id < r.id && member.Id != r.formerLeaderID
+			return (member.Id < r.id || member.Name == r.preferredName) && member.Id != r.formerLeaderID
 		})
 		r.campaignTick += int64(rank) * staggerTicks
 	}
@@ -237,8 +241,19 @@ func (r *replica) tickLeadership() {
 	}
 	if r.silentTicks >= leaderTimeoutTicks+r.getVoteTicks() || r.now-r.leaderTick >= quorumTimeoutTicks {
 		r.forgetLeader(r.addresses[r.leaderID])
+	} else if r.silentTicks >= leaderTimeoutTicks+r.getVoteTicks()-skewTicks && r.yieldsToPreferredVoter() {
+		// This replica would ignore the first pre-vote of that voter. Its own turn comes no earlier.
+		r.forgetLeader(r.addresses[r.leaderID])
+		r.campaignTick += skewTicks
 	}
 	r.campaignIfDue()
+}
+
+// yieldsToPreferredVoter reports whether this replica has a leader, after whose loss another voter is preferred.
+func (r *replica) yieldsToPreferredVoter() bool {
+	preferred := findMemberByName(r.getMembership(), r.preferredName)
+	return r.leaderID != raft.None && preferred != nil && !preferred.IsLearner && preferred.Id != r.id &&
+		preferred.Id != r.leaderID
 }
 
 func (r *replica) tickLeader() {

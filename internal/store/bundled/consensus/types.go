@@ -59,6 +59,9 @@ type Config struct {
 	DemotionDelay time.Duration
 	// IsStopRequested reports whether the member with name waits to stop. It must not block and may be nil.
 	IsStopRequested func(name string) bool
+	// GetPreferredLeader returns the name of the member that campaigns first after the loss of the leader, or any other
+	// string for none. It must not block and may be nil.
+	GetPreferredLeader func() string
 }
 
 // Entry is one committed entry. Data must not be modified and may be retained. It is empty in the

@@ -195,6 +195,13 @@ func (s *Set) openReplica(ctx context.Context, partition uint32, layout *cluster
 		IsStopRequested: func(name string) bool {
 			return s.config.Cluster.GetView().Reports[name].GetIsStopRequested()
 		},
+		// The lease follows the leadership of the commit log, so any other leader would cause a second handoff.
+		GetPreferredLeader: func() string {
+			if partition != 0 {
+				return ""
+			}
+			return s.config.Cluster.GetState().GetStandby().GetCandidate().GetName()
+		},
 	})
 	if err != nil {
 		return err
