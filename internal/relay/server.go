@@ -43,10 +43,11 @@ type Server struct {
 	endpoint *wire.Endpoint
 	backend  Backend
 	// store is backend in a store process. It and hub are nil on a host.
-	store      store.Backend
-	start      time.Time
-	view       atomic.Pointer[pb.View]
-	isDraining atomic.Bool
+	store store.Backend
+	start time.Time
+	view  atomic.Pointer[pb.View]
+	// isMovingNodes is set by MoveNodes, and isDraining by Drain.
+	isMovingNodes, isDraining atomic.Bool
 	// isAvoided says that isBackendAvoided has held for timing.ResponseTimeout, or since the start.
 	isAvoided atomic.Bool
 	// lastPreferred belongs to the goroutine of Run.
@@ -202,25 +203,6 @@ func (s *Server) passBarrier(ctx context.Context) error {
 	return wire.DecodeError(s.backend.Read(ctx, []*pb.ReadRequest{{}})[0].Error)
 }
 
-// Drain tells clients to move to other store processes and waits briefly until they have.
-func (s *Server) Drain(ctx context.Context) {
-	s.mutex.Lock()
-	s.isDraining.Store(true)
-	for session := range s.sessions {
-		session.conn.Send(wire.Frame{Type: store.TypeGoAway}, nil)
-	}
-	s.mutex.Unlock()
-	for deadline := time.Now().Add(timing.StallTimeout); ctx.Err() == nil &&
-		time.Now().Before(deadline); time.Sleep(timing.PollInterval) {
-		s.mutex.Lock()
-		sessionCount := len(s.sessions)
-		s.mutex.Unlock()
-		if sessionCount == 0 {
-			return
-		}
-	}
-}
-
 func (s *Server) tickArbiter(ctx context.Context) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -342,7 +324,7 @@ func (s *Server) stampView() *pb.View {
 // CheckServing returns txn.ErrUnavailable unless clients should use this process.
 func (s *Server) CheckServing() error {
 	if s.isDraining.Load() {
-		return txn.ErrUnavailable.Withf("%q is shutting down", s.endpoint.Name)
+		return s.newShutdownError()
 	}
 	// A store that is not ready may be the only choice. The nodes of a host always have the stores.
 	if s.store == nil {

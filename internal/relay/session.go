@@ -50,6 +50,8 @@ type session struct {
 
 	// isArchiver says that the connection has requested the change feed.
 	isArchiver atomic.Bool
+	// isDraining says that Server.MoveNodes has told the node to leave.
+	isDraining atomic.Bool
 
 	slotMutex sync.Mutex
 	// slot is the lease slot as this connection last wrote it.
@@ -191,6 +193,9 @@ func (s *session) answerHeartbeat(ctx context.Context) (wire.Message, error) {
 	if err := s.server.CheckServing(); err != nil {
 		return nil, err
 	}
+	if s.isDraining.Load() {
+		return nil, s.server.newShutdownError()
+	}
 	if err := s.server.passBarrier(ctx); err != nil {
 		return nil, err
 	}
@@ -198,7 +203,7 @@ func (s *session) answerHeartbeat(ctx context.Context) (wire.Message, error) {
 		return nil, txn.ErrUnavailable.Withf("%q has no cluster time yet", s.server.endpoint.Name)
 	}
 	view := s.server.stampView()
-	view.IsAvoided = s.server.isAvoided.Load()
+	view.IsAvoided = s.server.isAvoided.Load() || s.server.isMovingNodes.Load()
 	return view, nil
 }
 

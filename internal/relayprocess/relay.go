@@ -85,6 +85,7 @@ func (r *Relay) Serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() { server.Run(serveContext) })
 	r.server.Store(server)
 	<-ctx.Done()
+	server.MoveNodes(serveContext)
 	server.Drain(serveContext)
 	return nil
 }

@@ -70,6 +70,8 @@ func Serve(ctx context.Context, config Config) error {
 		defer cancel()
 		replicated.AwaitSafeStop(safeStopContext)
 	}
+	// The nodes leave first, so that their moves do not coincide with the backlog of the handover.
+	storeServer.MoveNodes(backendContext)
 	embedded.Close(backendContext)
 	if err := backend.PrepareShutdown(handoffContext); err != nil {
 		slog.Warn("shutting down without a complete handoff", "error", err)

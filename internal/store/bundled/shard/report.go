@@ -57,7 +57,9 @@ func (d *Store) isCatchUpComplete(now time.Time, lag time.Duration) bool {
 	if d.lastBacklogTime.IsZero() || lag > timing.WarningDelay {
 		d.lastBacklogTime = now
 	}
-	return d.hasReplayed() && (lag <= membership.TickInterval || now.Sub(d.lastBacklogTime) >= steadyLagDuration)
+	// Reads wait for storage that is not paced.
+	isAtHead := lag == 0 || (lag <= membership.TickInterval && IsPaced(d.config.Cluster.GetView()))
+	return d.hasReplayed() && (isAtHead || now.Sub(d.lastBacklogTime) >= steadyLagDuration)
 }
 
 // measureLag returns the time since the first batch after appliedSequence became known.
