@@ -153,6 +153,7 @@ func (b *Quorum) sendRound(round *Round, view *membership.View, selected selecti
 	var isRetrying atomic.Bool
 	retry := func(err error) {
 		if !isRetrying.Swap(true) {
+			retriedRounds.Inc()
 			go b.retryRound(round, err)
 		}
 	}
@@ -164,6 +165,9 @@ func (b *Quorum) sendRound(round *Round, view *membership.View, selected selecti
 		}
 		if round.result.interval != 0 {
 			b.namedInterval.Store(int64(round.result.interval))
+		}
+		if round.isFresh && round.result.isWithoutLeader {
+			followerRounds.Inc()
 		}
 		duration := time.Since(now)
 		b.mutex.Lock()

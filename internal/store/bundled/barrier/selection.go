@@ -65,8 +65,13 @@ func (s *replicaSelector) selectReplicas(view *membership.View, isFresh, isBusy 
 		selected.mode = consensus.ReadConfirmedByMajority
 	}
 	// A follower's process would otherwise send two messages where one can suffice.
-	if store.MayOmitLeader && (isBusy || slices.Contains(selected.names, view.Local.Name)) && !leader.IsLocal &&
-		s.followerStreak >= minFollowerStreak && s.followerStreak%leaderSampleCount != 0 && len(selected.names) > 2 {
+	isOmitted := (isBusy || slices.Contains(selected.names, view.Local.Name)) &&
+		s.followerStreak >= minFollowerStreak && s.followerStreak%leaderSampleCount != 0
+	if !isFresh {
+		// Either follower suffices.
+		isOmitted = s.followerStreak > 0
+	}
+	if isOmitted && store.MayOmitLeader && !leader.IsLocal && len(selected.names) > 2 {
 		selected.names = slices.DeleteFunc(selected.names, func(name string) bool { return name == leader.Name })
 		selected.timeout = min(lateFactor*s.duration+lateMargin, probeTimeout)
 	}

@@ -10,7 +10,10 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// A read index is correct if no leader of a later term had committed an entry when the read began.
+// A read index tells a replica that it has caught up, and a forced recovery that the group commits. It also serves the
+// fresh reads of protocol version 5, before partition 0 has pair commit. All other reads use readvote.go.
+//
+// It covers the commit index of every leader if no leader of a later term had committed an entry when the read began.
 // That holds if each member of a quorum is seen in the leader's term, or an earlier one, at some
 // time after the read began: terms never decrease, not even across a recovery, and a later leader
 // needs the vote of one of them.
@@ -30,7 +33,7 @@ const (
 var errReadTimeout = txn.ErrUnavailable.Withf("no leader confirmed a read index within %v",
 	readTimeoutTicks*timing.TickInterval)
 
-// reader is one request for a read index: of a client if done is set, of another replica if
+// reader is one request for a read index: of a forced recovery if done is set, of another replica if
 // address is set, and otherwise of checkCatchUp.
 type reader struct {
 	done      func(index uint64, err error)
@@ -39,7 +42,7 @@ type reader struct {
 	startTick int64
 }
 
-// finishedRead is a result for a client. The driver calls done outside its mutex.
+// finishedRead is a result for reader.done. The driver calls done outside its mutex.
 type finishedRead struct {
 	done  func(index uint64, err error)
 	index uint64
