@@ -287,6 +287,16 @@ var plantedBugs = []plantedBug{
 		layout:      "node-sequencer", expected: lostCommit,
 	},
 	{
+		name: "held-verdict-released-on-arrival", directory: "internal/verdict",
+		original: "takeCommitted(r.committed, nil)", replacement: "takeCommitted(held.position, nil)",
+		layout: "relays", faults: "partition-from-stores", expected: lostCommit,
+	},
+	{
+		name: "held-verdict-released-by-later-epoch", directory: "internal/store",
+		original: "return p.HasSameEpoch(other) && p.Sequence", replacement: "return p.Sequence",
+		layout: "relays", faults: "partition-from-stores", expected: lostCommit,
+	},
+	{
 		name: "recovery-without-retry", directory: "internal/store",
 		original:    "if r.now >= state.probeTick {",
 		replacement: "if r.now >= state.probeTick && r.log.getLastIndex() == 0 {",
