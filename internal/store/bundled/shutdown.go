@@ -22,6 +22,9 @@ import (
 // without it.
 const absentPeerTimeout = 10 * time.Second
 
+// handoverGap separates the handoff of the lease from the transfer of the leadership.
+const handoverGap = timing.ResponseTimeout
+
 // AwaitSafeStop keeps serving until the cluster stays available without this process, or until ctx ends. It
 // does not wait if the whole cluster is stopping, and only briefly for peers that are unreachable.
 func (b *Backend) AwaitSafeStop(ctx context.Context) {
@@ -100,5 +103,10 @@ func isAnyPeerStaying(view *membership.View) bool {
 // PrepareShutdown implements store.Backend.
 func (b *Backend) PrepareShutdown(ctx context.Context) error {
 	b.cluster.MarkStopping()
+	// The lease has just left. The transactions that waited for that must not wait for the transfer too. See
+	// journal/planned-handover.md.
+	if view := b.cluster.GetView(); view.GetLeader(0).IsLocal && isAnyPeerStaying(view) {
+		wakeup.Sleep(ctx, handoverGap)
+	}
 	return b.replicas.PrepareShutdown(ctx)
 }
