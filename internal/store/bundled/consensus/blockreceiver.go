@@ -13,7 +13,7 @@ const MaxBlockBytes = 1 << 20
 // Timeouts, in ticks.
 const (
 	// blockTicks is the least time for which a follower keeps a block that no reference has named.
-	blockTicks = 50
+	blockTicks = referenceTicks + 50
 	// holdTimeoutTicks is the wait for a block after which a follower drops the held messages. The leader then
 	// repeats its appends, with their data.
 	holdTimeoutTicks = 30
@@ -64,7 +64,7 @@ func (l *Log) OfferBlock(data []byte) {
 
 // receiveBlock requires that digest is hashBlock(data).
 func (r *replica) receiveBlock(digest blockDigest, data []byte) {
-	r.blocks.put(digest, data, cap(data))
+	r.blocks.put(digest, data, cap(data), r.getBlockCacheBytes())
 	if len(r.held) > 0 {
 		r.releaseHeldMessages()
 		r.advance()
@@ -144,7 +144,7 @@ func (r *replica) receiveFetchedBlock(reply *logpb.Message) {
 		}
 		entry, data := held.message.Entries[offset], reply.Entries[0].Data
 		if digest := hashBlock(data); digest == blockDigest(entry.Block.Digest) {
-			r.blocks.put(digest, data, len(data))
+			r.blocks.put(digest, data, len(data), r.getBlockCacheBytes())
 			r.restoreEntry(entry)
 			r.releaseHeldMessages()
 			return

@@ -1,8 +1,12 @@
 package consensus
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -17,8 +21,16 @@ import (
 // BlockHeaderBytes is the length of the prefix of a block that may differ between the relay's copy and the entry.
 const BlockHeaderBytes = 16
 
-// referenceTicks is the least time for which a leader keeps a reference. A follower keeps the block for longer.
-const referenceTicks = 10
+const (
+	// referenceTicks is the time for which a leader keeps a reference, so a follower that is less far behind costs it no
+	// bytes. A follower keeps the block for longer.
+	referenceTicks = 150
+	// minBlockCacheBytes is the least result of getBlockCacheBytes.
+	minBlockCacheBytes = 16 << 20
+)
+
+// getBlockCacheBytes returns the size of the latest blocks that a follower is sure to keep. It keeps up to twice that.
+func (r *replica) getBlockCacheBytes() int64 { return max(r.cacheBytes, minBlockCacheBytes) }
 
 // blockDigest is the SHA-256 of a block without its header. A relay has only the rights of a node, so it must be
 // unable to find two blocks with one digest.
@@ -35,11 +47,50 @@ type Copies struct {
 	holders []string
 	// referenced are the former holders to which the leader has sent only the reference.
 	referenced []string
+	// appended is the entry of the block, and tick the time of that append.
+	appended position
+	tick     int64
+	// header is that of the entry, whose data may have left the cache before the follower takes it.
+	header [BlockHeaderBytes]byte
 }
 
 // blockSender is the part of a leader that replaces entries by references.
 type blockSender struct {
-	copies expiringMap[position, *Copies]
+	// copies are in the order of their indexes, and copyWeight is the weight of their blocks.
+	copies     []*Copies
+	copyWeight int64
+}
+
+// addCopies forgets the copies at or after the index of copies, which are of an earlier term.
+func (s *blockSender) addCopies(copies *Copies) {
+	s.truncateCopies(copies.appended.index)
+	s.copies, s.copyWeight = append(s.copies, copies), s.copyWeight+getWeight(copies.size)
+}
+
+func (s *blockSender) truncateCopies(index uint64) {
+	for last := len(s.copies) - 1; last >= 0 && s.copies[last].appended.index >= index; last-- {
+		s.copyWeight -= getWeight(s.copies[last].size)
+		s.copies[last], s.copies = nil, s.copies[:last]
+	}
+}
+
+// findCopies returns nil unless the entry at appended is a block with a reference.
+func (s *blockSender) findCopies(appended position) *Copies {
+	offset, isFound := slices.BinarySearchFunc(s.copies, appended.index, func(copies *Copies, index uint64) int {
+		return cmp.Compare(copies.appended.index, index)
+	})
+	if !isFound || s.copies[offset].appended != appended {
+		return nil
+	}
+	return s.copies[offset]
+}
+
+// expireCopies forgets the blocks that a follower may have dropped. That also counts the spare capacity of their buffers.
+func (r *replica) expireCopies() {
+	for len(r.copies) > 0 && (r.now-r.copies[0].tick > referenceTicks || r.copyWeight > r.getBlockCacheBytes()*3/4) {
+		r.copyWeight -= getWeight(r.copies[0].size)
+		r.copies[0], r.copies = nil, r.copies[1:]
+	}
 }
 
 // NewCopies records that the relay with the ID source has sent data to OfferBlock of the members whose addresses are in
@@ -61,17 +112,39 @@ func (l *Log) ProposeBlock(data []byte, copies *Copies, isDeferred bool) (index,
 		func(r *replica, data []byte) (position, error) { return r.proposeBlock(data, copies, isDeferred) })
 }
 
-// IsReferenced reports whether the leader has relied on the copy of the member at address. copies may be nil.
+// IsReferenced reports whether the leader has relied on the copy of the member at address, or expects to. copies may be
+// nil.
 func (l *Log) IsReferenced(copies *Copies, address string) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return copies != nil && slices.Contains(copies.referenced, address)
+	return l.replica.isReferenced(copies, address)
+}
+
+func (r *replica) isReferenced(copies *Copies, address string) (isReferenced bool) {
+	if copies == nil || !slices.Contains(copies.holders, address) {
+		return copies != nil && slices.Contains(copies.referenced, address)
+	}
+	// The append waits for the follower's window.
+	if r.isLeader() && len(r.copies) > 0 && r.isTimelySource(address, copies.source) {
+		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			isReferenced = isReferenced || (r.addresses[id] == address && progress.State == tracker.StateReplicate &&
+				progress.Next >= r.copies[0].appended.index)
+		})
+	}
+	return isReferenced
+}
+
+// isTimelySource reports whether the member at address gets the blocks of source before their references.
+func (r *replica) isTimelySource(address string, source uint32) bool {
+	known := r.peers[address]
+	return known != nil && !slices.Contains(known.lateSources, source)
 }
 
 func (r *replica) proposeBlock(data []byte, copies *Copies, isDeferred bool) (appended position, err error) {
 	expected := position{term: r.term, index: r.log.getLastIndex() + 1}
-	if copies != nil {
-		r.copies.put(expected, copies, 0)
+	if copies != nil && len(data) == copies.size {
+		copies.appended, copies.tick, copies.header = expected, r.now, [BlockHeaderBytes]byte(data)
+		r.addCopies(copies)
 	}
 	if isDeferred {
 		appended, err = r.proposeDeferred(data)
@@ -79,8 +152,9 @@ func (r *replica) proposeBlock(data []byte, copies *Copies, isDeferred bool) (ap
 		appended, err = r.propose(data, false)
 	}
 	if appended != expected {
-		r.copies.remove(expected)
+		r.truncateCopies(expected.index)
 	}
+	r.expireCopies()
 	return appended, err
 }
 
@@ -91,14 +165,14 @@ func (r *replica) insertReferences(address string, message *logpb.Message) {
 	}
 	var omittedBytes, sentBytes int
 	for offset, entry := range message.Entries {
-		copies, _ := r.copies.get(position{term: entry.Term, index: message.Index + 1 + uint64(offset)})
-		if copies.removeHolder(address) && len(entry.Data) == copies.size && !isPlaceholder(entry.Data) {
+		copies := r.findCopies(position{term: entry.Term, index: message.Index + 1 + uint64(offset)})
+		if copies.removeHolder(address) {
 			entry.Block = &logpb.BlockReference{
-				Header: entry.Data[:BlockHeaderBytes], Digest: copies.digest[:], Source: copies.source,
+				Header: copies.header[:], Digest: copies.digest[:], Source: copies.source,
 			}
 			// The reference accompanies the data from a late source, so that the follower can tell when that ends.
-			if known := r.peers[address]; known != nil && !slices.Contains(known.lateSources, copies.source) {
-				omittedBytes, entry.Data = omittedBytes+len(entry.Data), nil
+			if r.isTimelySource(address, copies.source) {
+				omittedBytes, entry.Data = omittedBytes+copies.size, nil
 				copies.referenced = append(copies.referenced, address)
 			}
 		}

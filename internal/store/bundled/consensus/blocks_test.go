@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 const (
@@ -181,6 +182,27 @@ func TestLeaderSendsOnlyReferences(t *testing.T) {
 	}
 }
 
+// A stalled sync fills the follower's window, so the appends of later blocks wait.
+func TestLaggingFollowerGetsReferencesUntilTheyExpire(t *testing.T) {
+	for stallTime, expected := range map[time.Duration]bool{time.Second: true, 2 * time.Second: false} {
+		s, leader := newBlockGroup()
+		follower := s.nodes[(leader.number+1)%3]
+		follower.stalledUntil = s.now + stallTime
+		relay := &simulatedRelay{simulator: s, getDelay: func(*simulatedNode) time.Duration { return 0 }}
+		for range maxInflightBytes/(MaxBlockBytes/2) + 2 {
+			relay.proposeBlock(leader, append(relay.newBlock(), make([]byte, MaxBlockBytes/2)...), false)
+			s.runFor(3 * testHopTime)
+		}
+		address := follower.config.Address
+		require.Contains(t, relay.copies.holders, address, "the append must wait")
+		require.True(t, leader.isReferenced(relay.copies, address))
+
+		s.runFor(stallTime)
+		require.Equal(t, s.getCommittedIndex(), follower.applied)
+		require.Equal(t, expected, slices.Contains(relay.copies.referenced, address), "after a stall of %s", stallTime)
+	}
+}
+
 func TestLateRelayStopsDelayingCommits(t *testing.T) {
 	for name, lateDelay := range map[string]time.Duration{"slow": 50 * time.Millisecond, "cut": -1} {
 		t.Run(name, func(t *testing.T) {
@@ -234,8 +256,8 @@ func TestUnreferencedBlocksAreBoundedAndExpire(t *testing.T) {
 		follower.receiveBlock(blockDigest{byte(number)}, data)
 	}
 	require.Positive(t, countBlocks())
-	require.LessOrEqual(t, countBlocks()*MaxBlockBytes, 2*maxGenerationBytes)
-	s.runFor(1100 * time.Millisecond)
+	require.LessOrEqual(t, countBlocks()*MaxBlockBytes, 2*minBlockCacheBytes)
+	s.runFor((2*blockTicks + 10) * timing.TickInterval)
 	require.Zero(t, countBlocks())
 }
 

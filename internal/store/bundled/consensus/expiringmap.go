@@ -1,8 +1,5 @@
 package consensus
 
-// maxGenerationBytes limits the weight of each of the two generations of an expiringMap.
-const maxGenerationBytes = 16 << 20
-
 // expiringMap keeps its values in two generations, and drops the older one when the newer one is old or full. The
 // zero value is ready to use.
 type expiringMap[K comparable, V any] struct {
@@ -17,8 +14,8 @@ type weightedValue[V any] struct {
 	weight int64
 }
 
-// put stores value, which keeps byteCount bytes in memory.
-func (m *expiringMap[K, V]) put(key K, value V, byteCount int) {
+// put stores value, which keeps byteCount bytes in memory. maxGenerationBytes limits the weight of a generation.
+func (m *expiringMap[K, V]) put(key K, value V, byteCount int, maxGenerationBytes int64) {
 	m.remove(key)
 	weight := getWeight(byteCount)
 	if m.currentWeight+weight > maxGenerationBytes {

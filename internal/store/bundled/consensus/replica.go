@@ -256,7 +256,7 @@ func (r *replica) raiseTerm(term uint64) {
 func (r *replica) tick() {
 	r.now++
 	r.releaseDeferred()
-	r.copies.expire(r.now, referenceTicks)
+	r.expireCopies()
 	r.tickBlocks()
 	if r.recovery != nil {
 		r.tickRecovery()
