@@ -17,7 +17,10 @@ import (
 )
 
 const (
-	readBufferBytes = 32 << 10
+	// A read buffer grows from minReadBufferBytes to readBufferBytes once a read fills it. Most links of a replica of the
+	// commit log carry only reports.
+	minReadBufferBytes = 4 << 10
+	readBufferBytes    = 32 << 10
 	// maxRetainedBufferBytes is the largest write buffer that a connection keeps for reuse.
 	maxRetainedBufferBytes = 1 << 20
 )

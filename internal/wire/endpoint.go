@@ -127,8 +127,9 @@ func newConn(socket *socket, stream net.Conn) *Conn {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	_ = socket.SetDeadline(time.Now().Add(timing.RequestTimeout))
 	return &Conn{
-		socket: socket, stream: stream, reader: frameReader{Reader: bufio.NewReaderSize(stream, readBufferBytes)},
-		ctx: ctx, cancel: cancel,
+		socket: socket, stream: stream,
+		reader: frameReader{Reader: bufio.NewReaderSize(stream, minReadBufferBytes), source: stream},
+		ctx:    ctx, cancel: cancel,
 		large: largeLane{
 			turn: make(chan struct{}, 1), activity: new(lane.Activity), reservations: make(map[uint64]*reservation),
 		},

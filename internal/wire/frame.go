@@ -4,7 +4,9 @@ package wire
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
+	"io"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -105,6 +107,8 @@ func AppendFrame(buffer []byte, frame Frame, message Message) []byte {
 // frameReader decodes the frames of a stream. After errWouldBlock it resumes within a frame.
 type frameReader struct {
 	*bufio.Reader
+	// source is what Reader reads, for as long as its buffer may still grow.
+	source io.Reader
 	// While isPartial is set, frame has the header, and frame.Body the IDs and body so far.
 	isPartial       bool
 	frame           Frame
@@ -168,10 +172,20 @@ func growBuffer(buffer []byte, length int) []byte {
 	return append(make([]byte, 0, min(length, len(buffer)+max(allocationStep, 4*len(buffer)))), buffer...)
 }
 
+// growReadBuffer moves the buffered bytes to a buffer of readBufferBytes.
+func (r *frameReader) growReadBuffer() {
+	buffered, _ := r.Peek(r.Buffered())
+	r.Reader, r.source = bufio.NewReaderSize(io.MultiReader(bytes.NewReader(buffered), r.source), readBufferBytes), nil
+	_, _ = r.Peek(len(buffered))
+}
+
 func (r *frameReader) readHeader(maxBytes int) error {
 	header, err := r.Peek(headerBytes)
 	if err != nil {
 		return err
+	}
+	if r.source != nil && r.Buffered() == r.Size() {
+		r.growReadBuffer()
 	}
 	if r.frame, r.length, r.idCount, err = decodeHeader(header, maxBytes); err != nil {
 		return err

@@ -118,7 +118,8 @@ func (b *Backend) createParts() {
 	b.enqueuer = partition.NewEnqueuer(config.Endpoint, b.cluster.GetView, b.replicas, config.getPendingBytes())
 	b.commitLog = partition.NewCommitLog(b.cluster.GetView, b.replicas)
 	b.retention.Duration = config.FeedRetention
-	b.feed = feed.New(b.ctx, config.Endpoint, b.cluster, b.replicas, config.ForwardRate)
+	b.feed = feed.New(b.ctx, config.Endpoint, b.cluster, b.replicas,
+		feed.Limits{ForwardRate: config.ForwardRate, RoundBytes: config.getRoundBytes()})
 	b.indexer = recent.NewIndexer(b.feed, config.getRecentWriteBytes())
 	b.barrier = barrier.NewQuorum(b.ctx, b.cluster.GetView, b.replicas, b.indexer)
 	exports := shard.NewExportClient(config.Endpoint, config.CopyRate)

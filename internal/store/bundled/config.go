@@ -126,5 +126,8 @@ func (c *Config) getLogCacheBytes(replicaCount int) int {
 // getRecentWriteBytes is the size of the index of recent writes, which only the leader of the commit log allocates.
 func (c *Config) getRecentWriteBytes() int { return int(min(c.MemoryBytes/32, 128<<20)) }
 
+// getRoundBytes limits the changes that a replica of the commit log, and a store that forwards them, keep for storage.
+func (c *Config) getRoundBytes() int { return int(min(c.MemoryBytes/128, 64<<20)) }
+
 // getPendingBytes limits the entries that are accepted but not yet durable.
 func (c *Config) getPendingBytes() int { return int(min(max(c.MemoryBytes/16, 16<<20), 256<<20)) }

@@ -19,18 +19,25 @@ type Cluster interface {
 	GetTopology() *clusterpb.Topology
 }
 
+// Limits configures the streams to storage.
+type Limits struct {
+	// ForwardRate is the bytes of changes per second from which the copies of a shard forward them.
+	ForwardRate int64
+	// RoundBytes limits the rounds that the process retains for other stores.
+	RoundBytes int
+}
+
 // Feed reads the partitions from local replicas or from peers, and serves the local ones to peers.
 type Feed struct {
 	ctx      context.Context
 	endpoint *wire.Endpoint
 	cluster  Cluster
 	replicas partition.Source
+	limits   Limits
 
-	startTime time.Time
-	splitter  *splitter
-	forwarder forwarder
-	// forwardRate is the bytes of changes per second from which the copies of a shard forward them.
-	forwardRate   int64
+	startTime     time.Time
+	splitter      *splitter
+	forwarder     forwarder
 	getSplitCache func() *splitCache
 	// historyReadSlots has an element for each read that counts toward maxHistoryReads.
 	historyReadSlots chan struct{}
@@ -38,14 +45,14 @@ type Feed struct {
 
 // New returns a Feed whose readers and streams fail once ctx ends.
 func New(
-	ctx context.Context, endpoint *wire.Endpoint, cluster Cluster, replicas partition.Source, forwardRate int64,
+	ctx context.Context, endpoint *wire.Endpoint, cluster Cluster, replicas partition.Source, limits Limits,
 ) *Feed {
 	f := &Feed{
 		ctx: ctx, endpoint: endpoint, cluster: cluster, replicas: replicas, startTime: time.Now(),
 		getSplitCache:    sync.OnceValue(func() *splitCache { return new(splitCache) }),
-		historyReadSlots: make(chan struct{}, maxHistoryReads), forwardRate: forwardRate,
+		historyReadSlots: make(chan struct{}, maxHistoryReads), limits: limits,
 	}
-	f.splitter = &splitter{feed: f, pacer: f.newPacer()}
+	f.splitter, f.forwarder.maxBytes = &splitter{feed: f, pacer: f.newPacer()}, limits.RoundBytes
 	return f
 }
 

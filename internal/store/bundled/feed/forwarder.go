@@ -13,15 +13,14 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-// forwardRetention and maxForwardBytes limit the chunks that a store keeps for the other copies of its shards. A copy
-// that is further behind reads from the log.
-const (
-	forwardRetention = 2 * splitRetention
-	maxForwardBytes  = 8 << 20
-)
+// forwardRetention limits the age of the chunks that a store keeps for the other copies of its shards. A copy that is
+// further behind reads from the log.
+const forwardRetention = 2 * splitRetention
 
 // forwarder passes the changes that this store has received from the log on to other copies, without decoding them.
 type forwarder struct {
+	maxBytes int
+
 	mutex  sync.Mutex
 	chunks chunkWindow
 	// added, if not nil, is closed by the next call of addChunk.
@@ -46,7 +45,7 @@ func (f *forwarder) addChunk(chunk *pb.Chunk, batches []pb.Batch, extents topolo
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.chunks.trim(forwardRetention, maxForwardBytes)
+	f.chunks.trim(forwardRetention, f.maxBytes)
 	f.chunks.add(forwarded, extents)
 	if f.added != nil {
 		close(f.added)

@@ -26,6 +26,8 @@ const (
 	// A group is expanded by one goroutine per minEntriesPerExpander entries, up to maxExpanders.
 	minEntriesPerExpander = 256
 	maxExpanders          = 4
+	// writeMemoryBytes is about the memory that a store.Changes keeps for each write of its largest batch.
+	writeMemoryBytes = 512
 )
 
 // ErrExtentsChanged means that a delivery was read for other extents than those of its batches' application.
@@ -85,6 +87,10 @@ func (j *Joiner) JoinBatches(
 	}
 	for _, joined := range j.group[1:] {
 		spareBatches.Put(joined)
+	}
+	// The memory for a burst would otherwise stay in use.
+	if writes := j.group[0].changes.Writes; (cap(writes)-8*len(writes))*writeMemoryBytes > minPooledBytes {
+		j.group[0] = &joinedBatch{}
 	}
 	clear(j.group[1:])
 	clear(j.changes)

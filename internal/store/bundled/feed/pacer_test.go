@@ -24,7 +24,7 @@ func (l *growingLog) AwaitChunk(_ context.Context, _ clusterpb.StreamRequest_Kin
 
 func TestPacerDeliversOneChunkPerIntervalAfterBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		paced, log, position := New(t.Context(), nil, nil, nil, 0).newPacer(), &growingLog{end: 3}, uint64(0)
+		paced, log, position := New(t.Context(), nil, nil, nil, Limits{}).newPacer(), &growingLog{end: 3}, uint64(0)
 		measureDelay := func(batchCount uint64) time.Duration {
 			start := time.Now()
 			for end := position + batchCount; position < end; position++ {

@@ -98,7 +98,7 @@ func expandWithin(t *testing.T, batch *pb.Batch, encoded [][]byte, extents topol
 
 func TestRoutedEntriesHaveAllChangesWithinExtents(t *testing.T) {
 	cluster := &fixedCluster{}
-	source := New(t.Context(), nil, cluster, nil, 0)
+	source := New(t.Context(), nil, cluster, nil, Limits{})
 	shards, otherShards := newExtents("key/b", "key/d5", "key/f"), newExtents("key/c3", "key/g")
 	var routers []*entryRouter
 	for _, extents := range []topology.ExtentSet{shards[:1], {shards[1], shards[3]}, otherShards[1:2], shards} {
@@ -120,7 +120,7 @@ func TestRoutedEntriesHaveAllChangesWithinExtents(t *testing.T) {
 
 func TestEntryIsSplitOnceForAllReceivers(t *testing.T) {
 	shards := newExtents("b", "c", "d")
-	source := New(t.Context(), nil, &fixedCluster{layout: newLayout(shards)}, nil, 0)
+	source := New(t.Context(), nil, &fixedCluster{layout: newLayout(shards)}, nil, Limits{})
 	id := txn.ID{1}
 	entry := txn.EncodeEntry(&txn.Transaction{ID: id, Mutations: []txn.Mutation{
 		{Kind: txn.MutationPut, Key: []byte("a"), Value: []byte("first")},
@@ -146,7 +146,7 @@ func TestRoutedEntryIsNoLargerThanOriginal(t *testing.T) {
 		transaction.Mutations = append(transaction.Mutations, txn.Mutation{Kind: txn.MutationDelete, Key: key})
 	}
 	entry := txn.EncodeEntry(&transaction, 1)
-	source := New(t.Context(), nil, &fixedCluster{layout: newLayout(shards)}, nil, 0)
+	source := New(t.Context(), nil, &fixedCluster{layout: newLayout(shards)}, nil, Limits{})
 	router, chunk := entryRouter{feed: source, extents: shards[:1]}, &pb.Chunk{Entries: [][]byte{entry}}
 	require.NoError(t, router.routeChunk(chunk))
 	require.EqualValues(t, entry, chunk.Entries[0])

@@ -22,6 +22,8 @@ const (
 	maxRoundMemoryBytes = 16 << 20
 	maxSplitMemoryBytes = 4 << 20
 	maxRangeParts       = 1024
+	// minPooledBytes is the memory that an encoder may keep however small the last round was.
+	minPooledBytes = 1 << 20
 )
 
 var shardEncoders = sync.Pool{New: func() any { return new(shardEncoder) }}
@@ -79,7 +81,8 @@ func splitChunk(
 	}
 	chunk.Entries = chunk.Entries[:ends[usedCount-1]]
 	for _, encoder := range encoders {
-		if encoder.getMemoryBytes() <= maxRoundMemoryBytes {
+		// The memory for a burst would otherwise stay in use.
+		if encoder.getMemoryBytes() <= minPooledBytes+4*byteCount {
 			shardEncoders.Put(encoder)
 		}
 	}
@@ -130,7 +133,7 @@ func (e *shardEncoder) getMemoryBytes() (byteCount int) {
 	for _, items := range e.items[:cap(e.items)] {
 		byteCount += cap(items)
 	}
-	return byteCount
+	return byteCount + cap(e.changes.Writes)*writeMemoryBytes
 }
 
 // readEntries returns the entries of partition 0 of the first batchCount elements of batches. The next batch has

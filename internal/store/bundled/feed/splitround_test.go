@@ -107,7 +107,7 @@ var drawableKeys = func() (keys [][]byte) {
 }()
 
 func newSplittingFeed(t *testing.T, shards topology.ExtentSet) *Feed {
-	return New(t.Context(), &wire.Endpoint{}, &fixedCluster{layout: newLayout(shards)}, nil, 0)
+	return New(t.Context(), &wire.Endpoint{}, &fixedCluster{layout: newLayout(shards)}, nil, Limits{})
 }
 
 func TestSplitRoundHasAllChangesWithinExtents(t *testing.T) {

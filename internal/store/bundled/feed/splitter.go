@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	// splitRetention and maxSplitBytes limit the shared rounds. A stream that is further behind makes its own.
+	// splitRetention limits the age of the shared rounds. A stream that is further behind makes its own.
 	splitRetention = 500 * time.Millisecond
-	maxSplitBytes  = 16 << 20
 	// maxSkippedBatches is the distance to a stream's position from which the shared rounds start again there.
 	maxSkippedBatches = 256
 	// rateWindow is the time over which the rate of changes is compared with the forward rate.
@@ -80,7 +79,7 @@ func (s *splitter) awaitChunk(
 			return nil, err
 		}
 		s.mutex.Lock()
-		s.rounds.trim(splitRetention, maxSplitBytes)
+		s.rounds.trim(splitRetention, s.feed.limits.RoundBytes)
 		isSameLog := local == s.local && history == s.history
 		if shared := s.rounds.find(position); shared != nil && isSameLog {
 			s.mutex.Unlock()
@@ -134,7 +133,7 @@ func (s *splitter) makeRound(position uint64) (*pendingRound, error) {
 	if chunk != nil {
 		var byteCount int
 		byteCount, err = splitChunk(s.feed.ctx, local, chunk, layout, allExtents)
-		chunk.ShouldForward = s.meter.addBytes(byteCount, s.feed.forwardRate) &&
+		chunk.ShouldForward = s.meter.addBytes(byteCount, s.feed.limits.ForwardRate) &&
 			s.feed.endpoint.GetClusterVersion() >= wire.ClusterVersion6
 	}
 
