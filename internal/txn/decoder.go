@@ -15,6 +15,17 @@ type Decoder struct {
 
 	reader      Reader
 	previousKey []byte
+
+	// isScanning is set during DecodeWithoutKeys, which leaves the values that summaries replace in longValues.
+	isScanning bool
+	longValues []valueField
+}
+
+// valueField is a value in an entry. Its length prefix starts startOffset bytes before the end of the entry, and the value
+// ends endOffset bytes before that.
+type valueField struct {
+	value                  []byte
+	startOffset, endOffset int
 }
 
 // Reset invalidates every transaction decoded so far and reuses its memory.
@@ -43,6 +54,23 @@ func (d *Decoder) Decode(entry Entry, t *Transaction) error { return d.decode(en
 
 // DecodeWrites is Decode without Script, ReadKeys, ReadRanges and Conditions, for which it retains no memory.
 func (d *Decoder) DecodeWrites(entry Entry, t *Transaction) error { return d.decode(entry, t, true) }
+
+// DecodeWithoutKeys is DecodeWrites, but neither builds nor checks the keys, which are nil.
+func (d *Decoder) DecodeWithoutKeys(entry Entry, t *Transaction) error {
+	d.isScanning, d.longValues = true, d.longValues[:0]
+	err := d.decode(entry, t, true)
+	d.isScanning = false
+	return err
+}
+
+func (d *Decoder) readValue() []byte {
+	startOffset := d.reader.Len()
+	value := d.reader.ReadBytes()
+	if d.isScanning && len(value) > maxIntegerBytes {
+		d.longValues = append(d.longValues, valueField{value: value, startOffset: startOffset, endOffset: d.reader.Len()})
+	}
+	return value
+}
 
 func (d *Decoder) decode(entry Entry, t *Transaction, isWritesOnly bool) error {
 	if err := entry.CheckHeader(); err != nil {
@@ -128,6 +156,11 @@ func (d *Decoder) releaseKey(key []byte) { d.keyBytes = d.keyBytes[:len(d.keyByt
 const shortKeyBytes = 32
 
 func (d *Decoder) readKey() []byte {
+	if d.isScanning {
+		d.reader.ReadUvarint()
+		d.reader.ReadBytes()
+		return nil
+	}
 	data, start := d.reader.data, len(d.keyBytes)
 	if len(data) < 2+shortKeyBytes || cap(d.keyBytes)-start < 2*shortKeyBytes {
 		return d.readAnyKey()
@@ -167,7 +200,7 @@ func (d *Decoder) readCondition(condition *Condition) {
 	case ConditionVersion:
 		condition.Version = d.reader.ReadUvarint()
 	case ConditionValue:
-		condition.Value = d.reader.ReadBytes()
+		condition.Value = d.readValue()
 	case ConditionExists, ConditionAbsent:
 	default:
 		d.reader.fail()
@@ -179,9 +212,9 @@ func (d *Decoder) readMutation(m *Mutation) {
 	*m = Mutation{Kind: MutationKind(tag & mutationKindMask), Key: d.readKey()}
 	switch MutationKind(tag &^ (flagMin | flagMax | flagClamp)) {
 	case MutationPut:
-		m.Value = d.reader.ReadBytes()
+		m.Value = d.readValue()
 	case MutationPut | flagExpiry:
-		m.Value, m.TTL, m.ExpireTime = d.reader.ReadBytes(), time.Duration(d.reader.ReadVarint()), d.reader.ReadVarint()
+		m.Value, m.TTL, m.ExpireTime = d.readValue(), time.Duration(d.reader.ReadVarint()), d.reader.ReadVarint()
 	case MutationDelete:
 	case MutationDeleteRange:
 		m.End = d.readKey()

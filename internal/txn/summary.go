@@ -21,28 +21,19 @@ func AppendValueSummary(buffer, value []byte) []byte {
 type Summarizer struct {
 	decoder     Decoder
 	transaction Transaction
-	summaries   []byte
 }
 
 // AppendSummary appends the summary form of entry, which must not be in summary form already.
 func (s *Summarizer) AppendSummary(buffer []byte, entry Entry) ([]byte, error) {
 	s.decoder.Reset()
-	s.summaries = s.summaries[:0]
-	t := &s.transaction
-	if err := s.decoder.Decode(entry, t); err != nil {
+	if err := s.decoder.DecodeWithoutKeys(entry, &s.transaction); err != nil {
 		return buffer, err
 	}
-	for index := range t.Conditions {
-		s.replaceValue(&t.Conditions[index].Value)
+	// Everything between the long values is copied, because a key refers only to the previous key.
+	start := 0
+	for _, field := range s.decoder.longValues {
+		buffer = append(append(buffer, entry[start:len(entry)-field.startOffset]...), digestBytes)
+		buffer, start = AppendValueSummary(buffer, field.value), len(entry)-field.endOffset
 	}
-	for index := range t.Mutations {
-		s.replaceValue(&t.Mutations[index].Value)
-	}
-	return entry.AppendWithBody(buffer, t), nil
-}
-
-func (s *Summarizer) replaceValue(value *[]byte) {
-	start := len(s.summaries)
-	s.summaries = AppendValueSummary(s.summaries, *value)
-	*value = s.summaries[start:]
+	return append(buffer, entry[start:]...), nil
 }

@@ -34,7 +34,7 @@ func (r *Replica) checkAddResults(batch *pb.Batch) error {
 				continue
 			}
 			decoder.Reset()
-			if err := decoder.Decode(entry, &transaction); err != nil {
+			if err := decoder.DecodeWithoutKeys(entry, &transaction); err != nil {
 				return err
 			}
 			if err := store.ValidateAddResults(&transaction, detail); err != nil {
