@@ -1,8 +1,6 @@
 package bundled
 
 import (
-	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -19,11 +17,8 @@ func checkRelayRequest(conn *wire.Conn, frame wire.Frame) error {
 		transport.TypeSnapshot, transport.TypeBlock:
 		return nil
 	case transport.TypePropose:
-		var request clusterpb.ProposeRequest
-		if err := conn.Parse(frame, &request); err != nil {
-			return err
-		}
-		return partition.ValidateRelayedRecord(request.Record)
+		// partition.Set.ServePropose validates the record, for which it expands that only once.
+		return nil
 	default:
 		return txn.ErrPermissionDenied.Withf("a relay may not send frames of type %d", frame.Type)
 	}

@@ -14,8 +14,8 @@ const (
 	// maxExpandedBytes limits the elements of a compressed record. It exceeds a block that is almost
 	// full plus the largest entry.
 	maxExpandedBytes = 2 * txn.MaxTransactionBytes
-	// maxCachedBytes limits the expanded records that a replica keeps for its other readers.
-	maxCachedBytes = 16 << 20
+	// The expanded records that a replica keeps for its other readers take 1/expansionCacheDivisor of the log's cache.
+	expansionCacheDivisor = 3
 )
 
 // compress returns the recordCompressedEntries form of r, which has kind recordEntries, or r itself
@@ -75,9 +75,9 @@ type cacheItem struct {
 	byteCount int
 }
 
-// load returns the result of expand for the record at logIndex, which has byteCount bytes. Concurrent
-// calls share one call of expand.
-func (c *expansionCache) load(logIndex uint64, byteCount int, expand func() (record, error)) (record, error) {
+// load returns the result of expand for the record at logIndex, which has byteCount bytes, and evicts others
+// above maxBytes. Concurrent calls share one call of expand.
+func (c *expansionCache) load(logIndex uint64, byteCount, maxBytes int, expand func() (record, error)) (record, error) {
 	c.mutex.Lock()
 	cached := c.byLogIndex[logIndex]
 	if cached == nil {
@@ -85,7 +85,7 @@ func (c *expansionCache) load(logIndex uint64, byteCount int, expand func() (rec
 			c.byLogIndex = make(map[uint64]func() (record, error))
 		}
 		byteCount += recordOverheadBytes
-		for c.byteCount += byteCount; c.byteCount > maxCachedBytes && len(c.items) > 0; c.items = c.items[1:] {
+		for c.byteCount += byteCount; c.byteCount > maxBytes && len(c.items) > 0; c.items = c.items[1:] {
 			delete(c.byLogIndex, c.items[0].logIndex)
 			c.byteCount -= c.items[0].byteCount
 		}
@@ -96,9 +96,13 @@ func (c *expansionCache) load(logIndex uint64, byteCount int, expand func() (rec
 	return cached()
 }
 
-// add stores expanded, which the leader has from its validation of the record at logIndex.
-func (c *expansionCache) add(logIndex uint64, expanded record) {
-	_, _ = c.load(logIndex, len(expanded), func() (record, error) { return expanded, nil })
+func (r *Replica) getExpansionCacheBytes() int {
+	return r.config.GetCacheBytes(1) / expansionCacheDivisor
+}
+
+// addExpansion stores expanded, which the leader has from its validation of the record at logIndex.
+func (r *Replica) addExpansion(logIndex uint64, expanded record) {
+	_, _ = r.expansions.load(logIndex, len(expanded), r.getExpansionCacheBytes(), func() (record, error) { return expanded, nil })
 }
 
 // expandRecord returns the elements of data, the committed record at logIndex, in uncompressed form.
@@ -109,5 +113,5 @@ func (r *Replica) expandRecord(logIndex uint64, data record) (record, error) {
 	} else if data.getKind() != recordCompressedEntries {
 		return data, nil
 	}
-	return r.expansions.load(logIndex, data.getExpandedBytes(), expand)
+	return r.expansions.load(logIndex, data.getExpandedBytes(), r.getExpansionCacheBytes(), expand)
 }

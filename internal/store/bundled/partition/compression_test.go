@@ -34,10 +34,11 @@ func TestMalformedCompressedRecordIsRefused(t *testing.T) {
 }
 
 func TestExpansionCacheSharesAndEvicts(t *testing.T) {
+	const maxCachedBytes = 16 << 20
 	var cache expansionCache
 	callCount := 0
 	load := func(logIndex uint64) {
-		_, _ = cache.load(logIndex, maxCachedBytes/3, func() (record, error) {
+		_, _ = cache.load(logIndex, maxCachedBytes/3, maxCachedBytes, func() (record, error) {
 			callCount++
 			return nil, nil
 		})

@@ -45,7 +45,7 @@ func (p *proposer) Send(leader membership.Leader, data record, sendCount int, do
 		if sendCount > 0 {
 			data = slices.Clone(data)
 		}
-		return local.propose(data, nil, done)
+		return local.propose(data, nil, nil, done)
 	case caller != nil:
 		request := &clusterpb.ProposeRequest{Partition: leader.Partition, Record: data}
 		if p.multicaster != nil {
@@ -83,12 +83,19 @@ func (s *Set) ServePropose(conn *wire.Conn, frame wire.Frame) error {
 	if len(request.Holders) > maxHolders {
 		return txn.ErrMalformed.Withf("proposal has %d holders, limit is %d", len(request.Holders), maxHolders)
 	}
+	var expanded record
+	if conn.Peer.Service == transport.RelayServiceName {
+		var err error
+		if expanded, err = expandRelayedRecord(request.Record); err != nil {
+			return err
+		}
+	}
 	local, err := s.RequireReplica(request.Partition)
 	if err != nil {
 		return err
 	}
 	copies := local.Log.NewCopies(request.Record, crc32.ChecksumIEEE([]byte(conn.Peer.Name)), request.Holders)
-	err = local.propose(request.Record, copies, func(state *pb.State, err error) {
+	err = local.propose(request.Record, expanded, copies, func(state *pb.State, err error) {
 		frame.Release()
 		result := &clusterpb.ProposeResult{State: state, Error: wire.EncodeError(err)}
 		if err == nil {

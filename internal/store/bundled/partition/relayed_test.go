@@ -35,11 +35,13 @@ func TestRelayMayProposeOnlyValidEntries(t *testing.T) {
 		"update":    {newMessageRecord(recordUpdate, &pb.Update{Kind: pb.Update_KIND_FINALIZE}), txn.ErrPermissionDenied},
 		"topology":  {newMessageRecord(recordTopology, &clusterpb.Topology{Version: 9}), txn.ErrPermissionDenied},
 	} {
-		require.ErrorIs(t, ValidateRelayedRecord(test.data), test.expected, name)
+		_, err := expandRelayedRecord(test.data)
+		require.ErrorIs(t, err, test.expected, name)
 		if len(test.data) > 0 && test.data.hasEntries() {
 			compressed := test.data.compress()
 			require.Equal(t, recordCompressedEntries, compressed.getKind(), name)
-			require.ErrorIs(t, ValidateRelayedRecord(compressed), test.expected, name)
+			_, err = expandRelayedRecord(compressed)
+			require.ErrorIs(t, err, test.expected, name)
 		}
 	}
 }

@@ -164,7 +164,7 @@ func (r *Replica) Apply(entries []consensus.Entry) error {
 			if proposed.logIndex == entry.Index && proposed.term == entry.Term {
 				proposed.state, proposed.err = state, refusal
 				if record(entry.Data).getKind() != proposed.data.getKind() {
-					r.expansions.add(entry.Index, proposed.data)
+					r.addExpansion(entry.Index, proposed.data)
 				}
 			}
 		}
@@ -264,8 +264,9 @@ func (r *Replica) failProposed(isLost func(*proposedRecord) bool) {
 }
 
 // propose stamps data, which it then owns, and appends it. After an error nothing was appended and
-// done is not called. done never runs on the calling goroutine. copies may be nil.
-func (r *Replica) propose(data record, copies *consensus.Copies, done resultFunc) error {
+// done is not called. done never runs on the calling goroutine. expanded is nil or the result of data.expand, and copies
+// may be nil.
+func (r *Replica) propose(data, expanded record, copies *consensus.Copies, done resultFunc) error {
 	// A record that does not decode would stop every replica.
 	message, err := data.decode()
 	if err != nil {
@@ -294,8 +295,9 @@ func (r *Replica) propose(data record, copies *consensus.Copies, done resultFunc
 		}()
 		return nil
 	}
-	expanded, err := data.expand()
-	if err != nil {
+	if expanded != nil {
+		expanded.setTime(now)
+	} else if expanded, err = data.expand(); err != nil {
 		return err
 	}
 	propose := r.Log.ProposeControl
