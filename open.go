@@ -113,7 +113,7 @@ type localNode interface {
 func openNode(ctx context.Context, config node.Config) (localNode, error) {
 	options := node.GetStandbyOptions(ctx)
 	if len(options.StoreAddresses) > 0 {
-		return node.OpenPair(ctx, config, options.StoreAddresses)
+		return node.OpenPair(ctx, config, options)
 	}
 	config.AcceptsLag = options.AcceptsLag
 	return node.Open(ctx, config)

@@ -101,6 +101,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [Long snapshots](long-snapshots.md)
 - [Backup and restore](backup.md)
 - [Bulk data bypasses the log](bulk-loads.md)
+- [A standby cluster](standby.md)
 
 ## PostgreSQL
 

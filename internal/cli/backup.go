@@ -25,6 +25,8 @@ func init() {
 type storeClientFlags struct {
 	*clientFlags
 	addresses []string
+	// acceptsLag is that of client.Config.
+	acceptsLag bool
 }
 
 func (app *application) addStoreClientFlags(command *cobra.Command) *storeClientFlags {
@@ -57,18 +59,22 @@ func (f *storeClientFlags) openClient(command *cobra.Command) (*client.Client, e
 	if err != nil {
 		return nil, err
 	}
-	return f.app.openStoreClient(command.Context(), command.CommandPath(), addresses)
+	return f.app.openConfiguredClient(command.Context(), command.CommandPath(),
+		client.Config{Addresses: addresses, AcceptsLag: f.acceptsLag})
 }
 
 // openStoreClient connects to one of the store processes at addresses, under the process name name.
 func (app *application) openStoreClient(ctx context.Context, name string, addresses []string) (*client.Client, error) {
-	endpoint, err := app.newEndpoint(name)
-	if err != nil {
+	return app.openConfiguredClient(ctx, name, client.Config{Addresses: addresses})
+}
+
+func (app *application) openConfiguredClient(ctx context.Context, name string, config client.Config) (_ *client.Client, err error) {
+	if config.Endpoint, err = app.newEndpoint(name); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeConnectTimeout)
 	defer cancel()
-	return client.Open(ctx, client.Config{Endpoint: endpoint, Addresses: addresses})
+	return client.Open(ctx, config)
 }
 
 // addMaxRateFlag returns a function that returns the flag's bytes per second, or else archive.AutomaticRate.
@@ -96,6 +102,9 @@ The file appears under its name only when it is complete.`,
 	storeFlags := app.addStoreClientFlags(command)
 	path := command.Flags().StringP("output", "o", "", "file to write, or - for standard output")
 	getRate := addMaxRateFlag(command, "32 for every three stores")
+	// It is hidden like the command standby.
+	command.Flags().BoolVar(&storeFlags.acceptsLag, "accept-lag", false, "allow a standby, whose backup lacks its lag")
+	_ = command.Flags().MarkHidden("accept-lag")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *path == "" {
 			return newUsageError("--output is required")

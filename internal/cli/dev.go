@@ -67,12 +67,15 @@ command that restarts it. The same --dir keeps its data and addresses.`,
 		"first keys of the second and later shards of a new cluster")
 	options.StoreMemoryBytes = devStoreMemoryBytes
 	flags.Var((*mebibytes)(&options.StoreMemoryBytes), "store-memory-mib", "memory budget of each store")
+	// It is hidden like the command standby.
+	hasStandby := flags.Bool("standby", false, "also run a standby cluster in DIR/standby, and give the nodes both clusters")
+	_ = flags.MarkHidden("standby")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !flags.Changed("base-port") && options.Directory != "" && devcluster.Exists(options.Directory) {
 			options.BasePort = 0
 		}
 		options.TLSDirectory = app.tlsDirectory
-		return runDevCluster(command.Context(), options, command.OutOrStdout())
+		return runDevCluster(command.Context(), options, *hasStandby, command.OutOrStdout())
 	}
 	return command
 }
@@ -93,7 +96,7 @@ func addLayoutFlags(flags *pflag.FlagSet, options *devcluster.Options) {
 		"extra argument of each store, such as --store-flag=--lease-duration=1s")
 }
 
-func runDevCluster(ctx context.Context, options devcluster.Options, output io.Writer) (err error) {
+func runDevCluster(ctx context.Context, options devcluster.Options, hasStandby bool, output io.Writer) (err error) {
 	if options.Binary, err = os.Executable(); err != nil {
 		return err
 	}
@@ -114,6 +117,13 @@ func runDevCluster(ctx context.Context, options devcluster.Options, output io.Wr
 		return err
 	}
 	defer stopPostgres()
+	if hasStandby {
+		stopStandby, err := startDevStandby(ctx, &options, output)
+		if err != nil {
+			return err
+		}
+		defer stopStandby()
+	}
 	cluster, err := devcluster.New(options)
 	if errors.Is(err, devcluster.ErrPortInUse) {
 		return fmt.Errorf("%w; stop the program that uses it, or choose another --base-port or --dir", err)

@@ -64,12 +64,13 @@ func newNodeCommand(app *application) *cobra.Command {
 	flags.Var((*byteSize)(&budgetBytes), "api-memory", "limit on the calls, replies and events of all clients")
 	nice := flags.Int("nice", defaultNodeNice,
 		"nice value that the node takes if it may and was started without one; counts only within its cgroup")
-	// These two are hidden like the command standby.
+	// These are hidden like the command standby.
 	var standbyOptions node.StandbyOptions
 	flags.StringSliceVar(&standbyOptions.StoreAddresses, "standby-stores", nil,
 		"addresses of store processes of the other cluster of a pair; the node uses whichever is the primary")
+	flags.StringVar(&standbyOptions.RelayAddress, "standby-relay", "", "--relay for the cluster of --standby-stores")
 	flags.BoolVar(&standbyOptions.AcceptsLag, "accept-lag", false, "serve reads from a standby, which lack its lag")
-	_, _ = flags.MarkHidden("standby-stores"), flags.MarkHidden("accept-lag")
+	_, _, _ = flags.MarkHidden("standby-stores"), flags.MarkHidden("standby-relay"), flags.MarkHidden("accept-lag")
 	command.MarkFlagsMutuallyExclusive("standby-stores", "accept-lag")
 	adminFlags := addAdminFlags(command)
 	_ = command.MarkFlagRequired("stores")
@@ -131,7 +132,12 @@ func (app *application) runNode(
 		return err
 	}
 	defer stopRelay()
-	db, err := openWithRetry(ctx, config)
+	openContext, stopStandbyRelay, err := app.startStandbyRelay(ctx, config.Name)
+	if err != nil {
+		return err
+	}
+	defer stopStandbyRelay()
+	db, err := openWithRetry(openContext, config)
 	if db == nil {
 		return err
 	}

@@ -123,6 +123,7 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 	for backend, addFlags := range storeBackends {
 		openers[backend] = addFlags(app, flags)
 	}
+	openPrimaryArchive := addPrimaryArchiveFlag(command)
 	adminFlags := addAdminFlags(command)
 	_ = command.MarkFlagRequired("name")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -140,6 +141,10 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 				minOutcomeRetention)
 		}
 		if err := settings.applyMemoryBudget(); err != nil {
+			return err
+		}
+		primaryArchive, err := openPrimaryArchive()
+		if err != nil {
 			return err
 		}
 		if settings.endpoint, err = app.newEndpoint(*name); err != nil {
@@ -178,6 +183,7 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 			err := storeprocess.Serve(ctx, storeprocess.Config{
 				Endpoint: settings.endpoint, Listener: listener, Address: settings.address, Backend: backend,
 				SequencerPriority: settings.sequencerPriority, SequencerMemoryBytes: settings.sequencerBudget.MemoryBytes,
+				PrimaryArchive: primaryArchive,
 			})
 			cancel()
 			stopAdmin()

@@ -103,6 +103,11 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := waitForAll(ctx, c.Stores, "/readyz"); err != nil {
 		return err
 	}
+	if c.options.BeforeNodes != nil {
+		if err := c.options.BeforeNodes(ctx, c); err != nil {
+			return err
+		}
+	}
 	if err := startAll(ctx, c.Nodes, "/readyz"); err != nil {
 		return err
 	}

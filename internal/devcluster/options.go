@@ -3,6 +3,7 @@ package devcluster
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"path/filepath"
 
@@ -68,6 +69,8 @@ type Options struct {
 	StoreFlags, NodeFlags []string
 	// Environment has NAME=VALUE entries that are added to the environment of every process.
 	Environment []string
+	// BeforeNodes, if set, runs once the stores are ready.
+	BeforeNodes func(context.Context, *Cluster) error
 	// Advertise, if set, returns the address under which peers reach the internal listener of a
 	// process, such as that of a proxy. It is called once per process.
 	Advertise func(name, listenAddress string) string

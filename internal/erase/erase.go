@@ -118,6 +118,10 @@ func Run(ctx context.Context, stores *client.Client, config Config) (summary Sum
 		// The lost lock is the cause of the other errors.
 		err = cmp.Or(lock.checkHeld(), err)
 	}
+	if isPurged {
+		count, standbyErr := p.purgeOtherCluster(ctx)
+		summary.StoreCount, err = summary.StoreCount+count, errors.Join(err, standbyErr)
+	}
 	if err != nil {
 		err = fmt.Errorf("the keys are deleted, but the erasure is incomplete; run it again: %w", err)
 	}

@@ -39,6 +39,8 @@ type purge struct {
 	erasure   store.Erasure
 	targets   []target
 
+	// state is that of the last status.
+	state *pb.State
 	// peers has the store processes by address.
 	peers map[string]*peer
 	// releasedSequence is that of the requests. nextSequence, unless it is zero, replaces it from nextTime on. While it
@@ -120,6 +122,7 @@ func (p *purge) pollStores(ctx context.Context) round {
 	if err != nil {
 		return round{pending: err}
 	}
+	p.state = cmp.Or(status.State, p.state)
 	request := p.erasure.Encode(p.releasedSequence)
 	var calls sync.WaitGroup
 	isCalled := map[string]bool{}
@@ -185,6 +188,8 @@ func (p *purge) releaseLog(ctx context.Context, r round) error {
 		if err == nil {
 			p.nextSequence, p.nextTime = head.Sequence, time.Now().Add(p.config.WatchDelay)
 		}
+		return err
+	} else if err := p.checkStandbyHas(p.nextSequence); err != nil {
 		return err
 	} else if err := p.extendArchives(ctx, r, p.nextSequence); err != nil {
 		return err

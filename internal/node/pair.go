@@ -26,6 +26,8 @@ const otherClusterTimeout = 2 * time.Second
 type StandbyOptions struct {
 	// StoreAddresses, if set, are those of the other cluster of a pair. The node then uses whichever is the primary.
 	StoreAddresses []string
+	// RelayAddress, if set, is the relay of this host for that cluster.
+	RelayAddress string
 	// AcceptsLag lets a standby answer the reads of the node. It excludes StoreAddresses.
 	AcceptsLag bool
 }
@@ -71,15 +73,15 @@ type tenure struct {
 	end       context.CancelFunc
 }
 
-// OpenPair returns once a cluster of the pair is known to be its primary. config has the addresses of one, and the relay
-// of that. Either cluster may be down.
-func OpenPair(ctx context.Context, config Config, otherAddresses []string) (*Pair, error) {
+// OpenPair returns once a cluster of the pair is known to be its primary. config has the addresses of one, and options
+// those of the other. Either cluster may be down.
+func OpenPair(ctx context.Context, config Config, options StandbyOptions) (*Pair, error) {
 	p := &Pair{}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.beginTenure(nil, false)
 	config.onView = func() { go p.selectPrimary() }
 	other := config
-	other.StoreAddresses, other.RelayAddress = otherAddresses, ""
+	other.StoreAddresses, other.RelayAddress = options.StoreAddresses, options.RelayAddress
 	failures := make(chan error, len(p.sides))
 	for index, sideConfig := range []Config{config, other} {
 		p.tasks.Go(func() { p.maintainSide(index, sideConfig, failures) })

@@ -73,7 +73,7 @@ func (s *session) handleStoreFrame(frame wire.Frame) error {
 	case store.TypeArchiverProgress:
 		return s.handleArchiverProgress(frame)
 	case store.TypeBackup:
-		if err := s.conn.AuthorizeAction("backup"); err != nil {
+		if err := cmp.Or(s.conn.AuthorizeAction("backup"), s.server.checkTakesCommits()); err != nil {
 			return err
 		}
 		return startStream(s, frame, backend.Backup)

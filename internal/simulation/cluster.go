@@ -42,6 +42,9 @@ type Cluster struct {
 	// bulkLoads has those that are active, and last the one of the current round.
 	bulkLoads []*bulkLoad
 
+	// standbyRegion is the cluster of a pair that is not the primary, once the switches so far are complete.
+	standbyRegion int
+
 	// afterRecovery has the steps that end the current round on the recovered cluster.
 	afterRecovery []func()
 	// damagedStore is the only store whose files are damaged, or nil. It may notice that at any time.
@@ -93,12 +96,8 @@ func (c *Cluster) failf(format string, arguments ...any) {
 
 func (c *Cluster) listMachines() []*Machine { return slices.Concat(c.stores, c.nodes, c.relays) }
 
-func (c *Cluster) listStoreAddresses() (addresses []string) {
-	for _, store := range c.stores {
-		addresses = append(addresses, store.getAddress())
-	}
-	return addresses
-}
+// listStoreAddresses returns those of the first cluster, if the layout has two.
+func (c *Cluster) listStoreAddresses() []string { return c.listRegionAddresses(0) }
 
 func (c *Cluster) startCluster() {
 	// The overlay reads these variables.
@@ -108,6 +107,9 @@ func (c *Cluster) startCluster() {
 		_ = os.Setenv("SIMULATED_STORAGE_BYTES", strconv.Itoa(pickOne(storageBudgets...)))
 	}
 	c.initializeCluster()
+	if c.layout.hasStandby {
+		c.startStandby()
+	}
 	c.waitForRecovery()
 }
 

@@ -33,6 +33,8 @@ type layout struct {
 	hasArchive bool
 	// hasBulkLoads runs a bulk load during each round.
 	hasBulkLoads bool
+	// hasStandby makes the second half of the stores a standby cluster, and gives the nodes both.
+	hasStandby bool
 	// hasScripts commits scripts beside the workload.
 	hasScripts bool
 	// importsTables makes each import slow, and write tables as a large one does. It then takes over 10 s.
@@ -198,7 +200,7 @@ func (c *Config) selectLayout() (layout, []Fault, error) {
 	names := slices.Sorted(maps.Keys(layouts))
 	name := cmp.Or(c.Layout, names[c.Seed%uint64(len(names))])
 	shape, ok := layouts[name]
-	for _, named := range []map[string]layout{digestLayouts, scriptLayouts, knownIssueLayouts} {
+	for _, named := range []map[string]layout{digestLayouts, scriptLayouts, standbyLayouts, knownIssueLayouts} {
 		if !ok {
 			shape, ok = named[name]
 		}
@@ -208,7 +210,9 @@ func (c *Config) selectLayout() (layout, []Fault, error) {
 		return shape, nil, fmt.Errorf("layout is %q, expected one of %q", name, names)
 	}
 	catalog := slices.Concat(commonFaults, shape.extraFaults)
-	if shape.hasRelays {
+	if shape.hasStandby {
+		catalog = listPairFaults()
+	} else if shape.hasRelays {
 		catalog = slices.Concat(catalog, relayFaults, relayFaults)
 	}
 	if len(c.Faults) == 0 {

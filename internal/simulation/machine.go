@@ -92,7 +92,7 @@ func (c *Cluster) newStore() *Machine {
 		return c.runCommand(ctx, cli.Environment{FS: m.disk.Mount()}, slices.Concat([]string{
 			"store", "--name", m.name, "--listen", m.getAddress(), "--admin-listen", m.getAdminAddress(),
 			"--zone", m.zone, "--data-dir", "/data", "--memory", "256MiB", "--feed-retention", feedRetention.String(),
-			"--peers", strings.Join(c.listStoreAddresses(), ","),
+			"--peers", strings.Join(c.listRegionAddresses(c.getRegion(m)), ","),
 		}, c.layout.storeFlags)...)
 	}
 	return m
@@ -104,7 +104,7 @@ func (c *Cluster) newNode(number int, priority uint32) *Machine {
 	m.main = func(ctx context.Context) error {
 		m.process.AddCleanup(func() { m.db = nil })
 		for {
-			db, err := seqkv.Open(ctx, seqkv.Config{
+			db, err := seqkv.Open(c.addStandbyOptions(ctx), seqkv.Config{
 				Name: m.name, StoreAddresses: c.listStoreAddresses(), Priority: priority,
 				RelayAddress: c.getRelayAddress(number),
 			})

@@ -131,6 +131,9 @@ func (c *Cluster) runScenario(faults []Fault, seed uint64) {
 	c.completeHistory()
 	c.checkHistory()
 	c.checkLatency(idleLatency)
+	if c.layout.hasStandby {
+		c.checkStandby()
+	}
 	if c.layout.hasArchive {
 		c.recordRestoredState()
 		c.checkHistory()

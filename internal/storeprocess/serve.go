@@ -9,8 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/node"
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/relay"
+	"github.com/seqkv/seqkv/internal/standby"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -36,6 +39,19 @@ type Config struct {
 	// SequencerPriority and SequencerMemoryBytes are those of node.EmbeddedConfig.
 	SequencerPriority    uint32
 	SequencerMemoryBytes int64
+	// PrimaryArchive is that of standby.Config.
+	PrimaryArchive objectstore.Store
+}
+
+// localNode passes the views to the candidate and to the agent of a standby cluster.
+type localNode struct {
+	*node.Embedded
+	agent *standby.Agent
+}
+
+func (n localNode) ObserveView(view *pb.View) {
+	n.Embedded.ObserveView(view)
+	n.agent.ObserveView(view)
 }
 
 // Serve serves the backend until that fails, or until ctx ends and the process has handed over its roles.
@@ -49,7 +65,11 @@ func Serve(ctx context.Context, config Config) error {
 		Priority: config.SequencerPriority, MemoryBytes: config.SequencerMemoryBytes,
 	})
 	storeServer := relay.New(config.Endpoint, backend)
-	storeServer.SetLocalNode(embedded)
+	agent := standby.NewAgent(standby.Config{
+		Endpoint: config.Endpoint, Address: config.Address, Log: backend, PrimaryArchive: config.PrimaryArchive,
+	})
+	defer agent.Close()
+	storeServer.SetLocalNode(localNode{Embedded: embedded, agent: agent})
 	serveContext, stopServing := context.WithCancel(backendContext)
 	defer stopServing()
 	var tasks sync.WaitGroup

@@ -1,0 +1,178 @@
+package standby
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/timing"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wakeup"
+)
+
+const (
+	// windowBytes limits the batches in flight, each of which counts as at least minBatchCost.
+	windowBytes  = 16 << 20
+	minBatchCost = windowBytes / 256
+	// storageLeadBytes is the interval at which the writer waits for storage to apply the previous interval. A standby
+	// whose log is far ahead of its storage could not serve soon after a promotion.
+	storageLeadBytes = 64 << 20
+)
+
+// writer commits the batches of one follower. Only getCommitted, fail and skipEntries are safe for concurrent use.
+type writer struct {
+	log store.Log
+	// state is the state after the batches sent so far.
+	state  *pb.State
+	window *semaphore.Weighted
+	// fail ends the follower.
+	fail func(error)
+	// unappliedBytes have been sent since the batch markedSequence.
+	unappliedBytes int64
+	markedSequence uint64
+
+	mutex     sync.Mutex
+	committed commitPoint
+	// queueEnds has the last chunk's end and record for each queue partition with entries to skip.
+	queueEnds map[uint32]*pb.Span
+}
+
+// commitPoint is the last batch of the standby that is known to be committed.
+type commitPoint struct {
+	sequence    uint64
+	replication *pb.Replication
+}
+
+func newWriter(log store.Log, state *pb.State) *writer {
+	return &writer{
+		log: log, state: state.CloneVT(), window: semaphore.NewWeighted(windowBytes), queueEnds: map[uint32]*pb.Span{},
+		committed: commitPoint{sequence: state.Sequence, replication: state.Replication},
+	}
+}
+
+func (w *writer) getCommitted() commitPoint {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.committed
+}
+
+// newBatch returns the next batch, which changes nothing yet.
+func (w *writer) newBatch() *pb.Batch {
+	state := w.state
+	batch := &pb.Batch{
+		Epoch: state.Epoch, Sequence: state.Sequence + 1, FirstVersion: state.Version + 1, LastVersion: state.Version,
+		Time: w.log.Now(), Horizon: state.Horizon, MaxIdTime: state.MaxIdTime,
+		Replicated: &pb.ReplicatedChanges{Position: state.Replication.Position, Copy: state.Replication.Copy.CloneVT()},
+	}
+	if state.Restoring {
+		// Storage takes a restore time of zero for the absence of a restore.
+		batch.Restore = &pb.Dump{RestoreTime: max(state.RestoreTime, 1)}
+	}
+	return batch
+}
+
+// sendBatch commits a result of newBatch in the background, and then calls onCommit unless that is nil.
+func (w *writer) sendBatch(ctx context.Context, batch *pb.Batch, onCommit func()) error {
+	if batch.Restore == nil {
+		w.addSkippedSpans(batch)
+	}
+	size := int64(batch.SizeVT())
+	cost := min(max(size, minBatchCost), windowBytes)
+	if err := w.window.Acquire(ctx, cost); err != nil {
+		return context.Cause(ctx)
+	} else if _, err := store.ApplyBatch(w.state, batch); err != nil {
+		return err
+	}
+	point := commitPoint{sequence: batch.Sequence, replication: w.state.Replication}
+	w.log.Commit(batch, func(err error) {
+		if err != nil {
+			// The window stays taken, so that waitForBatches cannot succeed.
+			w.fail(err)
+			return
+		}
+		w.mutex.Lock()
+		if point.sequence > w.committed.sequence {
+			w.committed = point
+		}
+		w.mutex.Unlock()
+		if onCommit != nil {
+			onCommit()
+		}
+		w.window.Release(cost)
+	})
+	if w.unappliedBytes += size; w.unappliedBytes >= storageLeadBytes {
+		w.waitForStorage(ctx, w.markedSequence)
+		w.unappliedBytes, w.markedSequence = 0, batch.Sequence
+	}
+	return nil
+}
+
+// waitForBatches returns nil once every batch is committed.
+func (w *writer) waitForBatches(ctx context.Context) error {
+	if err := w.window.Acquire(ctx, windowBytes); err != nil {
+		return context.Cause(ctx)
+	}
+	w.window.Release(windowBytes)
+	return nil
+}
+
+// waitForStorage waits until a copy of each shard has applied sequence, which is what a scan of the expiry index does.
+// The wait is limited, because commits that only the log has are safe too.
+func (w *writer) waitForStorage(ctx context.Context, sequence uint64) {
+	ctx, cancel := context.WithTimeout(ctx, timing.RequestTimeout)
+	defer cancel()
+	scan := &pb.ExpiryScan{Start: store.AppendExpiryEntry(nil, 0, nil), End: store.AppendExpiryEntry(nil, 1, nil), Limit: 1}
+	for w.log.Read(ctx, []*pb.ReadRequest{{MinSequence: &sequence, ExpiryScan: scan}})[0].Error != nil {
+		if !wakeup.Sleep(ctx, timing.SlowPollInterval) {
+			return
+		}
+	}
+}
+
+// skipEntries makes later batches consume the entries of partition from start on, until ctx ends. They were queued
+// before the fence or by a relay that had not heard of it. They get no outcome, and would keep the log from being truncated.
+func (w *writer) skipEntries(ctx context.Context, partition uint32, start uint64) {
+	request := &pb.DrainRequest{Partition: partition, Start: start}
+	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, timing.PersistentRetryDelay) {
+		_ = w.log.Drain(ctx, request.CloneVT(), func(chunk *pb.Chunk) error {
+			request.Start = chunk.Start + uint64(len(chunk.Entries))
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			w.queueEnds[partition] = &pb.Span{Start: request.Start, Committed: chunk.Committed.CloneVT()}
+			return nil
+		})
+	}
+}
+
+func (w *writer) addSkippedSpans(batch *pb.Batch) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for partition := uint32(0); partition < store.MaxPartitions && len(w.queueEnds) > 0; partition++ {
+		end, start := w.queueEnds[partition], store.GetCursor(w.state, partition)
+		if end.GetStart() <= start {
+			delete(w.queueEnds, partition)
+			continue
+		}
+		count := min(end.Start-start, store.MaxChunkEntries)
+		batch.Spans = append(batch.Spans, &pb.Span{Partition: partition, Start: start, Count: uint32(count), Committed: end.Committed})
+		for range count {
+			batch.Results = store.AppendResult(batch.Results, store.StatusSkipped, nil)
+		}
+	}
+}
+
+// packRecords returns the form of ReplicatedChanges.Events and Outcomes.
+func packRecords(records [][]byte) []byte {
+	size := 0
+	for _, record := range records {
+		size += len(record) + 4
+	}
+	packed := make([]byte, 0, size)
+	for _, record := range records {
+		packed = txn.AppendBytes(packed, record)
+	}
+	return packed
+}
