@@ -12,7 +12,7 @@ var CachePaths = map[string]Patch{
 	"disk-load":        {Path: enginePath, Original: "diskLoadCounter.Inc()"},
 	"shared-range":     {Path: enginePath, Original: "sharedRangeCounter.Inc()"},
 	"indexed-read":     {Path: enginePath, Original: "return !reverse || !isFull"},
-	"filtered-key":     {Path: enginePath, Original: "r.setRecord(&r.misses[index], rowcache.VersionAbsent, nil)"},
+	"filtered-key":     {Path: enginePath, Original: "r.setRecord(m, rowcache.VersionAbsent, nil)\n\t\t\t\treturn true"},
 	"saved-cache-list": {Path: enginePath, Original: "pages = append(pages, page)"},
 	"saved-rows":       {Path: enginePath, Original: "return w.loadPage(bytes.Clone(iterator.Value()),"},
 	"warm-copy":        {Path: enginePath, Original: "return e.reportError(e.newWarmer(ctx,"},

@@ -22,7 +22,7 @@ func TestCacheListOfLongestKeysHasValidAndSmallPages(t *testing.T) {
 	}
 	applyWrites(t, e, puts...)
 	makeCheckpoint(t, e)
-	evictAll(t, e)
+	evictAllRows(t, e)
 	for _, put := range puts {
 		require.Nil(t, e.Read(&pb.ReadRequest{Keys: [][]byte{put.Key}}).Error)
 	}

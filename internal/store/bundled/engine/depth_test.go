@@ -19,7 +19,7 @@ func TestLargeStoreKeepsDeeperLevel0FromItsNextStart(t *testing.T) {
 			writes = append(writes, makePut(listPlayerKeys(player)[0], value))
 		}
 		applyWrites(t, e, writes...)
-		evictAll(t, e)
+		evictAllRows(t, e)
 	}
 	require.EqualValues(t, minDepth, e.depth)
 
@@ -37,7 +37,7 @@ func TestLargeStoreKeepsDeeperLevel0FromItsNextStart(t *testing.T) {
 		makeCheckpoint(t, e)
 	}
 	waitUntil(t, func() bool { return int64(e.db.Metrics().Levels[0].Sublevels) < e.depth })
-	evictAll(t, e)
+	evictAllRows(t, e)
 	requireValue(t, e, "end", 0)
 
 	require.NoError(t, writeSyncedFile(e.options.FS, e.options.getDepthPath(), []byte("999")))

@@ -8,6 +8,7 @@ import (
 	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
 	"github.com/seqkv/seqkv/internal/store/bundled/tableindex"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // Misses of keys and of short ranges read the tables through package tableindex, and use an iterator of Pebble only if
@@ -19,6 +20,8 @@ const (
 	smallLevelFilterBits, largeLevelBits = 16, 12
 	// A reverse scan uses the index if its whole range is within maxCachedScanRows and maxReverseBytes.
 	maxReverseBytes = 128 << 10
+	// A read of at least minPrefetchedLoads keys or groups of siblings has up to maxPrefetchedLoads on the disk at once.
+	minPrefetchedLoads, maxPrefetchedLoads = 3, 32
 )
 
 var unindexedReadCounter = newCounter("unindexed_reads_total",
@@ -54,6 +57,26 @@ func (r *storedReader) openForMiss(e *Engine, space keyspace) {
 	growStack(0)
 	*r = storedReader{keyspace: space, engine: e, lower: r.lower, upper: r.upper, usesIndex: space == rowKeyspace}
 	r.base, r.view = e.getBaseView()
+}
+
+// prefetchMisses starts the disk reads for the first groups of siblings in misses, and returns their number.
+func (r *storedReader) prefetchMisses(misses []*miss) (groupCount int) {
+	var prefixes [maxPrefetchedLoads][]byte
+	var siblingCounts [maxPrefetchedLoads]int
+	for ; len(misses) > 0 && groupCount < maxPrefetchedLoads; groupCount++ {
+		siblingCounts[groupCount], prefixes[groupCount] = countSiblings(misses)
+		misses = misses[siblingCounts[groupCount]:]
+	}
+	// The first group is read at once.
+	for index := 1; index < groupCount && groupCount >= minPrefetchedLoads; index++ {
+		end := rowcache.GetSuccessor(prefixes[index])
+		if siblingCounts[index] > 1 {
+			end = rowcache.NormalizeEnd(txn.PrefixRange(prefixes[index]).End)
+		}
+		r.setBounds(prefixes[index], end)
+		r.view.Prefetch(r.lower, r.upper)
+	}
+	return groupCount
 }
 
 // readIndexedWindow is readWindow for the table index. It reports whether it has filled w, which may also end early

@@ -3,8 +3,11 @@ package engine
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -19,7 +22,7 @@ func TestColdPlayerIsReadFromOneTable(t *testing.T) {
 		writePlayers(t, e, "new", listEvery(30+10*stride)...)
 		makeCheckpoint(t, e)
 	}
-	evictAll(t, e)
+	evictAllRows(t, e)
 	require.GreaterOrEqual(t, e.getSublevelCount(), int64(4))
 	requireValue(t, e, "new", listEvery(30)...)
 
@@ -48,7 +51,7 @@ func TestAbsentKeysOfLargeGroupAreAnsweredFromMemory(t *testing.T) {
 			makeCheckpoint(t, e)
 		}
 	}
-	evictAll(t, e)
+	evictAllRows(t, e)
 	isInMemory := func(key []byte) bool {
 		return !store.IsCacheMiss(e.Read(&pb.ReadRequest{Keys: [][]byte{key}, IsMemoryOnly: true}))
 	}
@@ -57,6 +60,7 @@ func TestAbsentKeysOfLargeGroupAreAnsweredFromMemory(t *testing.T) {
 		version, _ := readKey(t, e, generateKey(), nil)
 		require.Zero(t, version)
 	}
+	takeLoadedRanges(e)
 	missCount, usedBytes := 0, e.cache.GetUsedBytes()
 	for range keyCount {
 		if !isInMemory(generateKey()) {
@@ -65,6 +69,14 @@ func TestAbsentKeysOfLargeGroupAreAnsweredFromMemory(t *testing.T) {
 	}
 	require.Less(t, missCount, keyCount/50)
 	require.Equal(t, usedBytes, e.cache.GetUsedBytes())
+
+	// A key that exists does not make the others of its request misses.
+	request := &pb.ReadRequest{Keys: [][]byte{writes[0].Key}}
+	for range 200 {
+		request.Keys = append(request.Keys, generateKey())
+	}
+	require.NoError(t, getReadError(e, request))
+	require.Less(t, len(takeLoadedRanges(e)), 20)
 	for _, write := range writes {
 		_, value := readKey(t, e, write.Key, nil)
 		require.Equal(t, "id", string(value))
@@ -113,4 +125,53 @@ func TestLoadsAreNotSharedWhileFullCacheRarelyHits(t *testing.T) {
 	require.Zero(t, countSharedRanges(testPlayerCount-1))
 	e.recordReads(reuseSampleCount, reuseSampleCount)
 	require.Equal(t, 1, countSharedRanges(testPlayerCount-1))
+}
+
+// prefetchRecorder counts the reads of files that no prefetch has announced.
+type prefetchRecorder struct {
+	vfs.FS
+	prefetched       sync.Map
+	unannouncedCount atomic.Int64
+}
+
+type prefetchRecordingFile struct {
+	vfs.File
+	recorder *prefetchRecorder
+}
+
+func (r *prefetchRecorder) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := r.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return prefetchRecordingFile{file, r}, nil
+}
+
+func (f prefetchRecordingFile) Prefetch(offset, length int64) error {
+	f.recorder.prefetched.Store([2]int64{offset, length}, nil)
+	return nil
+}
+
+func (f prefetchRecordingFile) ReadAt(data []byte, offset int64) (int, error) {
+	if _, isPrefetched := f.recorder.prefetched.Load([2]int64{offset, int64(len(data))}); !isPrefetched {
+		f.recorder.unannouncedCount.Add(1)
+	}
+	return f.File.ReadAt(data, offset)
+}
+
+func TestReadOfManyColdPlayersPrefetchesTheirBlocks(t *testing.T) {
+	recorder := &prefetchRecorder{FS: vfs.NewMem()}
+	e, request, players := openColdEngine(t, Options{FS: recorder}), &pb.ReadRequest{}, listEvery(testPlayerCount/40)
+	for index, player := range players {
+		request.Keys = append(request.Keys, listPlayerKeys(player)[:1+index%3]...)
+	}
+	// The block indexes are loaded in the background. Of each maxPrefetchedLoads, the first is read at once.
+	waitUntil(t, func() bool {
+		e.rows.NewSweeper().Purge(t.Context(), rowcache.EvictAll, 0)
+		recorder.prefetched.Clear()
+		recorder.unannouncedCount.Store(0)
+		readCount := e.tableReads.count.Load()
+		return getReadError(e, request) == nil && e.tableReads.count.Load()-readCount == int64(len(players)) &&
+			recorder.unannouncedCount.Load() == 2
+	})
 }

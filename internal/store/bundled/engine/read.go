@@ -42,7 +42,7 @@ type reader struct {
 	values, loadedValues      []byte
 	storedKey                 []byte
 	misses                    []miss
-	sortedMisses              []*miss
+	loads                     []*miss
 	valueBytes, maxValueBytes int
 	summarize, isMemoryOnly   bool
 	summarizedBytes           uint64
@@ -174,16 +174,13 @@ func (r *reader) readValues(t table, keys [][]byte, summarize bool) ([]byte, err
 		return !r.isTooLarge()
 	})
 	r.loadedValues = r.loadedValues[:0]
-	loadCount := len(r.misses)
-	if t.keyspace == rowKeyspace {
-		if loadCount > 0 && r.resolveAbsentMisses() {
-			loadCount = 0
-		} else if loadCount > 0 && r.isMemoryOnly {
+	if r.listLoads(t); t.keyspace == rowKeyspace {
+		if len(r.loads) > 0 && r.isMemoryOnly {
 			return nil, store.ErrCacheMiss
 		}
-		r.engine.recordReads(len(keys)-loadCount, loadCount)
+		r.engine.recordReads(len(keys)-len(r.loads), len(r.loads))
 	}
-	if loadCount > 0 {
+	if len(r.loads) > 0 {
 		if err := r.loadMisses(t); err != nil {
 			return nil, err
 		}
@@ -198,19 +195,30 @@ func (r *reader) readValues(t table, keys [][]byte, summarize bool) ([]byte, err
 	return append(values, r.values[offset:]...), nil
 }
 
-// resolveAbsentMisses sets the records of r.misses if the tables' filters prove all of them absent, and reports whether
-// it did. Those keys are not cached.
-func (r *reader) resolveAbsentMisses() bool {
+// listLoads sets r.loads to the misses that need the disk, in key order. It sets the records of those that the tables'
+// filters prove absent, and does not cache them.
+func (r *reader) listLoads(t table) {
+	r.loads = r.loads[:0]
+	for index := range r.misses {
+		r.loads = append(r.loads, &r.misses[index])
+	}
+	slices.SortFunc(r.loads, func(a, b *miss) int { return bytes.Compare(a.key, b.key) })
+	if len(r.loads) == 0 || t.keyspace != rowKeyspace {
+		return
+	}
 	_, view := r.engine.getBaseView()
-	for index := range r.misses {
-		if r.storedKey = rowKeyspace.appendKey(r.storedKey[:0], r.misses[index].key); !view.IsAbsent(r.storedKey) {
-			return false
+	var lastLoad *miss
+	r.loads = slices.DeleteFunc(r.loads, func(m *miss) bool {
+		// A sibling is loaded in the same read anyway.
+		if lastLoad == nil || !areSiblings(lastLoad.key, m.key, rowcache.GetCommonPrefixLength(lastLoad.key, m.key)) {
+			if r.storedKey = rowKeyspace.appendKey(r.storedKey[:0], m.key); view.IsAbsent(r.storedKey) {
+				r.setRecord(m, rowcache.VersionAbsent, nil)
+				return true
+			}
 		}
-	}
-	for index := range r.misses {
-		r.setRecord(&r.misses[index], rowcache.VersionAbsent, nil)
-	}
-	return true
+		lastLoad = m
+		return false
+	})
 }
 
 func (r *reader) isTooLarge() bool { return r.valueBytes > r.maxValueBytes }
@@ -225,7 +233,7 @@ func (r *reader) appendRecord(values []byte, version uint64, value []byte) []byt
 	return store.AppendValue(values, version, value)
 }
 
-// loadMisses reads the missing keys from the base in key order. It caches rows, but not outcomes,
+// loadMisses reads r.loads from the base. It caches rows, but not outcomes,
 // which are rarely read twice.
 func (r *reader) loadMisses(t table) error {
 	// The sequencer, which reads summaries and outcomes, must not wait behind clients.
@@ -236,22 +244,25 @@ func (r *reader) loadMisses(t table) error {
 		}
 		defer r.engine.finishMiss(weight)
 	}
-	r.sortedMisses = r.sortedMisses[:0]
-	for index := range r.misses {
-		r.sortedMisses = append(r.sortedMisses, &r.misses[index])
-	}
-	slices.SortFunc(r.sortedMisses, func(a, b *miss) int { return bytes.Compare(a.key, b.key) })
 	stored := &r.scanner.stored
 	stored.openForMiss(r.engine, t.keyspace)
 	defer stored.close()
-	for misses := r.sortedMisses; len(misses) > 0; {
+	for misses, prefetchedCount := r.loads, 0; len(misses) > 0; {
+		if prefetchedCount <= 0 && stored.usesIndex {
+			prefetchedCount = stored.prefetchMisses(misses)
+		}
 		siblingCount, prefix := countSiblings(misses)
 		if err := r.loadSiblings(stored, misses[:siblingCount], prefix); err != nil {
 			return err
 		}
-		misses = misses[siblingCount:]
+		misses, prefetchedCount = misses[siblingCount:], prefetchedCount-1
 	}
 	return nil
+}
+
+// areSiblings reports whether a and b differ only in a short suffix after prefixLength.
+func areSiblings(a, b []byte, prefixLength int) bool {
+	return prefixLength > 0 && max(len(a), len(b))-prefixLength <= rowcache.MaxSiblingSuffixBytes
 }
 
 // countSiblings returns how many of the first misses are siblings, and their common prefix.
@@ -259,7 +270,7 @@ func countSiblings(misses []*miss) (count int, prefix []byte) {
 	prefix = misses[0].key
 	for count = 1; count < len(misses); count++ {
 		length := rowcache.GetCommonPrefixLength(prefix, misses[count].key)
-		if length == 0 || max(len(misses[0].key), len(misses[count].key))-length > rowcache.MaxSiblingSuffixBytes {
+		if !areSiblings(misses[0].key, misses[count].key, length) {
 			break
 		}
 		prefix = prefix[:length]

@@ -124,7 +124,7 @@ func TestCatalogOfAnotherCheckpointIsIgnored(t *testing.T) {
 
 func TestImportedTablesDiscardSavedRows(t *testing.T) {
 	e := openSavingEngine(t, Options{})
-	evictAll(t, e)
+	evictAllRows(t, e)
 	row := &pb.Row{Key: append(listPlayerKeys(7)[0], 'x'), Value: []byte("imported"), Version: 1}
 	importer := e.NewImporter(txn.Range{})
 	require.NoError(t, importer.Add(t.Context(), &pb.Dump{Rows: []*pb.Row{row}}, isNeverWritten))

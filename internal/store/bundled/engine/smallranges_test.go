@@ -25,7 +25,7 @@ func checkFewRangeTombstones(t *testing.T, options Options, rangeCount, rowsPerR
 	e := openEngine(t, options)
 	applyWrites(t, e, makePuts(0, rangeCount*(rowsPerRange+1), 1)...)
 	makeCheckpoint(t, e)
-	evictAll(t, e)
+	evictAllRows(t, e)
 	// This keeps compactions from dropping the tombstones.
 	snapshot := e.db.NewSnapshot()
 	var deletes []store.Write
@@ -71,7 +71,7 @@ func TestSmallRangeDeletesOfLongKeysMakeASmallCheckpointOnAFullDisk(t *testing.T
 	}
 	applyWrites(t, e, puts...)
 	makeCheckpoint(t, e)
-	evictAll(t, e)
+	evictAllRows(t, e)
 	// This keeps compactions from dropping the rows.
 	snapshot := e.db.NewSnapshot()
 	defer snapshot.Close()

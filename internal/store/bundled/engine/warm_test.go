@@ -47,22 +47,11 @@ func listEvery(stride int) (players []int) {
 	return players
 }
 
-func evictAll(t *testing.T, e *Engine) {
-	makeCheckpoint(t, e)
-	ageSnapshots(e, 0)
-	waitUntil(t, func() bool {
-		e.expireSnapshots(time.Now(), 1000)
-		latest, _ := e.history.getStamps()
-		return e.base.Load().stamp == latest
-	})
-	e.rows.NewSweeper().Purge(t.Context(), rowcache.EvictAll, 0)
-}
-
 // openColdEngine returns an engine that has all players on disk, and none in memory.
 func openColdEngine(t *testing.T, options Options) *Engine {
 	e := openEngine(t, options)
 	writePlayers(t, e, "old", listEvery(1)...)
-	evictAll(t, e)
+	evictAllRows(t, e)
 	return e
 }
 
@@ -133,7 +122,7 @@ func TestDamagedCacheListCostsNoRows(t *testing.T) {
 func TestPageOfAnotherEngineLoadsOwnRows(t *testing.T) {
 	source, target := openColdEngine(t, Options{}), openColdEngine(t, Options{})
 	writePlayers(t, target, "own", listEvery(1)...)
-	evictAll(t, target)
+	evictAllRows(t, target)
 	requireValue(t, source, "old", listEvery(7)...)
 	page, nextStart, err := source.ReadCachePage(txn.Range{End: listPlayerKeys(700)[0]})
 	require.NoError(t, err)
@@ -187,7 +176,7 @@ func TestSharedRowsAreCachedOnlyBetweenBaseAndLatestSnapshot(t *testing.T) {
 	requireValue(t, source, "old", 1, 2)
 	early := shareLoadedRanges(t, source)
 	writePlayers(t, source, "new", 1, 3)
-	evictAll(t, source)
+	evictAllRows(t, source)
 	requireValue(t, source, "new", 3)
 	require.NoError(t, target.CacheSharedRanges(shareLoadedRanges(t, source), isAlwaysExact))
 	require.NoError(t, target.CacheSharedRanges(early, func(txn.Range) bool { return false }))
@@ -198,7 +187,7 @@ func TestSharedRowsAreCachedOnlyBetweenBaseAndLatestSnapshot(t *testing.T) {
 	require.Equal(t, []int{1, 2, 3}, listCachedPlayers(target))
 	requireValue(t, target, "new", 1)
 
-	evictAll(t, target)
+	evictAllRows(t, target)
 	require.NoError(t, target.CacheSharedRanges(early, isAlwaysExact))
 	requireValue(t, target, "new", 1)
 }
@@ -243,7 +232,7 @@ func TestCopiesThatShareRowsMatchModel(t *testing.T) {
 				s := copies[random.IntN(len(copies))]
 				switch choice := random.IntN(40); {
 				case choice == 0:
-					evictAll(t, s.engine)
+					evictAllRows(t, s.engine)
 				case choice < 8:
 					next := s.engine.GetApplied().Sequence + 1
 					if next == uint64(len(m.batches)) {

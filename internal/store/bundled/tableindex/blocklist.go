@@ -12,6 +12,9 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
 )
 
+// maxSpanBytes limits a read of two adjacent blocks, which serves a range that crosses their border.
+const maxSpanBytes = 32 << 10
+
 // blockList has the data blocks of one partition, in less than half of the size of its index block. It is immutable.
 // The separator of a block is at least each of its keys, and at most each later key.
 type blockList struct {
@@ -46,6 +49,15 @@ func (l *blockList) isSeparatorBelow(index int, key []byte) bool {
 // search returns the index of the first block that may have a key from key on, or getBlockCount.
 func (l *blockList) search(key []byte) int {
 	return sort.Search(l.getBlockCount(), func(index int) bool { return !l.isSeparatorBelow(index, key) })
+}
+
+// findLastOfRead returns the block at index, or the next one if a range that ends at end should read both at once.
+func (l *blockList) findLastOfRead(index int, end []byte) block.Handle {
+	if index+1 < l.getBlockCount() && l.isSeparatorBelow(index, end) &&
+		l.blockOffsets[index+2]-l.blockOffsets[index] <= maxSpanBytes {
+		index++
+	}
+	return l.getHandle(index)
 }
 
 func (r *blockReader) readBlockList(source io.ReaderAt, indexBlock block.Handle) (*blockList, error) {

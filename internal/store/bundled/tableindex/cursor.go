@@ -1,8 +1,6 @@
 package tableindex
 
 import (
-	"sort"
-
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
@@ -10,9 +8,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/rowcache"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
-
-// maxSpanBytes limits a read of two adjacent blocks, which serves a range that crosses their border.
-const maxSpanBytes = 32 << 10
 
 // cursor moves through the visible entries of one table, in ascending order.
 type cursor struct {
@@ -44,11 +39,7 @@ func (c *cursor) reset() bool {
 // seek moves to the first entry of t in [start, end).
 func (c *cursor) seek(m *merger, t *table, metadata *metadata, start, end []byte) error {
 	c.merger, c.table, c.end, c.isValid, c.isLastBlock = m, t, end, false, false
-	partitions := metadata.partitions
-	c.partitions = partitions[sort.Search(len(partitions), func(index int) bool {
-		return partitions[index].separator == nil || !rowcache.IsBelow(partitions[index].separator, start)
-	}):]
-	if len(c.partitions) == 0 {
+	if c.partitions = metadata.findPartitions(start); len(c.partitions) == 0 {
 		return nil
 	}
 	if err := c.openPartition(); err != nil {
@@ -81,18 +72,12 @@ func (c *cursor) hasNextBlock() bool { return c.nextBlock < c.blocks.getBlockCou
 func (c *cursor) openNextBlock() error {
 	handle := c.blocks.getHandle(c.nextBlock)
 	c.isLastBlock = !c.blocks.isSeparatorBelow(c.nextBlock, c.end)
-	c.nextBlock++
 	if !c.reader.hasBlock(handle) {
-		last := handle
-		if c.hasNextBlock() && !c.isLastBlock {
-			if next := c.blocks.getHandle(c.nextBlock); handle.Length+next.Length <= maxSpanBytes {
-				last = next
-			}
-		}
-		if err := c.reader.readSpan(c.table.file, handle, last); err != nil {
+		if err := c.reader.readSpan(c.table.file, handle, c.blocks.findLastOfRead(c.nextBlock, c.end)); err != nil {
 			return err
 		}
 	}
+	c.nextBlock++
 	content, err := c.reader.decodeBlock(handle)
 	if err != nil {
 		return err

@@ -169,6 +169,25 @@ func (f *file) loadBlockList(r *blockReader, p *partition) (*blockList, error) {
 	return blocks, err
 }
 
+// prefetchBlocks is View.Prefetch for one file. The read that follows reports any error.
+func (f *file) prefetchBlocks(start, end []byte) {
+	var blocks *blockList
+	if m := f.metadata.Load(); m != nil {
+		if partitions := m.findPartitions(start); len(partitions) > 0 {
+			blocks = partitions[0].blocks.Load()
+		}
+	}
+	if blocks == nil {
+		return
+	}
+	if index := blocks.search(start); index < blocks.getBlockCount() {
+		first, last := blocks.getHandle(index), blocks.findLastOfRead(index, end)
+		_ = f.useDescriptor(func(descriptor vfs.File) error {
+			return descriptor.Prefetch(int64(first.Offset), getSpanBytes(first, last))
+		})
+	}
+}
+
 // mayMatch reports whether the file may have a key of q, from what is in memory.
 func (f *file) mayMatch(q *query) bool {
 	if loaded := f.filter.Load(); loaded != nil {

@@ -58,7 +58,10 @@ func newKeyQuery(key []byte) query {
 	return query{hashes: [2]uint64{xxh3.Hash(key), xxh3.HashSeed(prefix, smallGroupSeed)}, prefix: prefix, isKey: true}
 }
 
-func newRangeQuery(start, end []byte) query {
+func newQuery(start, end []byte) query {
+	if (&rowcache.Window{Start: start, End: end}).HasOneKey() {
+		return newKeyQuery(start)
+	}
 	prefix := FindPrefix(start, end)
 	return query{
 		hashes: [2]uint64{xxh3.HashSeed(prefix, largeGroupSeed), xxh3.HashSeed(prefix, smallGroupSeed)}, prefix: prefix,

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -54,6 +55,13 @@ type tombstone struct {
 	sequence   pebble.SeqNum
 }
 
+// findPartitions returns the partitions from the first that may have a key from key on.
+func (m *metadata) findPartitions(key []byte) []partition {
+	return m.partitions[sort.Search(len(m.partitions), func(index int) bool {
+		return m.partitions[index].separator == nil || bytes.Compare(m.partitions[index].separator, key) >= 0
+	}):]
+}
+
 func (m *metadata) getByteCount() int {
 	const entryBytes = 56
 	byteCount := len(m.prefixFilter) + entryBytes*(len(m.partitions)+len(m.tombstones))
@@ -73,9 +81,13 @@ type blockReader struct {
 	storedOffset         uint64
 }
 
+func getSpanBytes(first, last block.Handle) int64 {
+	return int64(last.Offset + last.Length + block.TrailerLen - first.Offset)
+}
+
 // readSpan replaces r.stored with the blocks from first to last.
 func (r *blockReader) readSpan(source io.ReaderAt, first, last block.Handle) error {
-	length := int(last.Offset + last.Length + block.TrailerLen - first.Offset)
+	length := int(getSpanBytes(first, last))
 	r.stored, r.storedOffset = slices.Grow(r.stored[:0], length)[:length], first.Offset
 	if actual, err := source.ReadAt(r.stored, int64(first.Offset)); actual < length {
 		r.stored = r.stored[:0]

@@ -57,12 +57,7 @@ func (v View) Scan(start, end []byte, visit func(key, value []byte) bool) (actua
 	}
 	m := mergerPool.Get().(*merger)
 	defer m.release()
-	m.start, m.end, m.sequence = start, end, v.sequence
-	if len(end) == len(start)+1 && end[len(start)] == 0 && bytes.HasPrefix(end, start) {
-		m.query = newKeyQuery(start)
-	} else {
-		m.query = newRangeQuery(start, end)
-	}
+	m.start, m.end, m.sequence, m.query = start, end, v.sequence, newQuery(start, end)
 	for _, r := range *v.runs {
 		if index := r.search(start); index < len(r) && rowcache.IsBelow(r[index].start, end) {
 			if isComplete, err := m.addTable(&r[index]); err != nil {
@@ -73,6 +68,20 @@ func (v View) Scan(start, end []byte, visit func(key, value []byte) bool) (actua
 		}
 	}
 	return end, m.visitRows(visit)
+}
+
+// Prefetch makes the kernel start the first disk reads of a Scan of [start, end), in the tables whose block index is in
+// memory.
+func (v View) Prefetch(start, end []byte) {
+	if v.runs == nil {
+		return
+	}
+	q := newQuery(start, end)
+	for _, r := range *v.runs {
+		if index := r.search(start); index < len(r) && rowcache.IsBelow(r[index].start, end) && r[index].file.mayMatch(&q) {
+			r[index].file.prefetchBlocks(start, end)
+		}
+	}
 }
 
 // merger is the state of one Scan.
