@@ -44,15 +44,20 @@ func (b *Quorum) castVote(
 		done(nil, membership.ErrNoLeader)
 		return
 	}
-	reply := encodeVote(&vote)
+	reply, start, voteWait := encodeVote(&vote), time.Now(), followerVoteWait
+	if vote.IsLeader {
+		voteWait = leaderVoteWait
+	}
 	if isPaced {
-		reply.Interval = uint32(b.intervals.addProbe(time.Now()).Microseconds())
+		reply.Interval = uint32(b.intervals.addProbe(start).Microseconds())
 	}
 	if vote.Index == 0 {
 		done(reply, nil)
 		return
 	}
 	local.NotifyHead(vote.Index, func(committed partition.Head, err error) {
+		appliedTime := time.Now()
+		voteWait.Observe(appliedTime.Sub(start).Seconds())
 		reply.Head = &clusterpb.Head{Sequence: committed.Sequence, Version: committed.Version, RoleGeneration: local.GetRoleGeneration()}
 		switch {
 		case err != nil:
@@ -61,6 +66,7 @@ func (b *Quorum) castVote(
 			done(reply, nil)
 		default:
 			b.index.Answer(committed, queries, func(writes *clusterpb.RecentWrites) {
+				recentWritesWait.Observe(time.Since(appliedTime).Seconds())
 				reply.Writes = writes
 				done(reply, nil)
 			})
