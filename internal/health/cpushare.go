@@ -10,20 +10,35 @@ const (
 	ProbeInterval = 20 * time.Millisecond
 	// minSuspension is the lateness of a probe below which it counts as a wait for the scheduler.
 	minSuspension = 10 * time.Millisecond
+	// sustainedWindow is the period of CPUShares.Sustained. Steal time comes in bursts of several seconds.
+	sustainedWindow = 20 * time.Second
 	// minDemand is the number of cores that a machine must request for its steal time to count against a holder.
 	minDemand = 0.5
 
 	// FullCPUShare is the CPU share of a process that runs whenever it has work.
 	FullCPUShare = 100
-	// A process is throttled if its CPU share is below throttledRatio times another's, and disadvantaged below
-	// disadvantagedRatio.
+	// A process is throttled if CPUShares.Recent is below throttledRatio times another's, and disadvantaged if
+	// CPUShares.Sustained is below disadvantagedRatio times another's.
 	throttledRatio     = 0.6
 	disadvantagedRatio = 0.8
 )
 
-// hasLessCPU reports whether share is below ratio times other. Zero is unknown, and neither less nor more.
-func hasLessCPU(share, other uint32, ratio float64) bool {
-	return share > 0 && float64(share) < ratio*float64(other)
+// CPUShares has percentages of the time in which a process could run when it had work, from 1 to FullCPUShare. Zero is
+// unknown, and neither less nor more than another share. See journal/cpu-share.md.
+type CPUShares struct {
+	// Recent covers the last sampleWindow, and omits the suspensions that steal time explains.
+	Recent uint32
+	// Sustained covers the last sustainedWindow, with steal time. For maxBackoff after the process has given up its
+	// role, it is at most the last one in that role.
+	Sustained uint32
+}
+
+func (s CPUShares) isThrottledAgainst(other CPUShares) bool {
+	return s.Recent > 0 && float64(s.Recent) < throttledRatio*float64(other.Recent)
+}
+
+func (s CPUShares) isDisadvantagedAgainst(other CPUShares) bool {
+	return s.Sustained > 0 && float64(s.Sustained) < disadvantagedRatio*float64(other.Sustained)
 }
 
 // Probe is one wake-up of a process. Its durations are counters, which are zero where the system does not have them.
@@ -34,6 +49,8 @@ type Probe struct {
 	// BusyTime is the time in which the process's CPUs ran any work, and StealTime that in which they had work and the
 	// hypervisor did not run them.
 	BusyTime, StealTime time.Duration
+	// IsHolder says that the process has the role.
+	IsHolder bool
 }
 
 type recordedProbe struct {
@@ -42,19 +59,21 @@ type recordedProbe struct {
 	suspendedTime time.Duration
 }
 
-// CPUShareMeter measures the percentage of the time in which a process can run when it has work. Unlike a round trip,
-// that does not fall with the process's own load, and unlike the shortest round trip it shows a fault that comes and
-// goes many times per second. The zero value has no probes.
+// CPUShareMeter measures CPUShares. Unlike a round trip, they do not fall with the process's own load, and unlike the
+// shortest round trip they show a fault that comes and goes many times per second. The zero value has no probes.
 type CPUShareMeter struct {
-	// probes has those of the last sampleWindow, and the one before them.
+	// probes has those of the last sustainedWindow, and the one before them.
 	probes []recordedProbe
 	// usualProcessTime is the CPU time between the last two probes of which the second was not late.
 	usualProcessTime time.Duration
+	// holderShare was CPUShares.Sustained at holderTime, when the process last had the role.
+	holderShare uint32
+	holderTime  time.Time
 }
 
-// AddProbe records probe, which was due ProbeInterval after the previous one. A late probe shows that the process was
-// suspended, except for the time in which it has done more work than usual instead.
-func (m *CPUShareMeter) AddProbe(probe Probe) {
+// AddProbe records probe, which was due ProbeInterval after the previous one, and returns the shares as of then. A late
+// probe shows that the process was suspended, except for the time in which it has done more work than usual instead.
+func (m *CPUShareMeter) AddProbe(probe Probe) (shares CPUShares) {
 	next := recordedProbe{Probe: probe}
 	if len(m.probes) > 0 {
 		last := m.probes[len(m.probes)-1]
@@ -62,30 +81,51 @@ func (m *CPUShareMeter) AddProbe(probe Probe) {
 		if next.suspendedTime = last.suspendedTime; lateness < minSuspension {
 			m.usualProcessTime = processTime
 		} else {
-			next.suspendedTime += max(lateness-max(processTime-m.usualProcessTime, 0), 0)
+			// One long pause is for the timeouts to judge.
+			next.suspendedTime += min(max(lateness-max(processTime-m.usualProcessTime, 0), 0), sampleWindow)
 		}
 	}
 	m.probes = append(m.probes, next)
-	firstRecent := slices.IndexFunc(m.probes, func(old recordedProbe) bool { return probe.Time.Sub(old.Time) < sampleWindow })
-	m.probes = slices.Delete(m.probes, 0, max(firstRecent-1, 0))
+	if index := m.findProbe(sampleWindow); index >= 0 {
+		running, scheduled := m.measureSince(index)
+		shares.Recent = convertToPercent(running / scheduled)
+	}
+	if index := m.findProbe(sustainedWindow); index >= 0 {
+		shares.Sustained = convertToPercent(min(m.measureSince(index)))
+		m.probes = m.probes[index:]
+	}
+	if probe.IsHolder {
+		m.holderShare, m.holderTime = shares.Sustained, probe.Time
+	} else if m.holderShare > 0 && probe.Time.Sub(m.holderTime) < maxBackoff {
+		shares.Sustained = min(shares.Sustained, m.holderShare)
+	}
+	return shares
 }
 
-// GetShare returns the CPU share of the last sampleWindow, from 1 to FullCPUShare, or zero until the probes cover that.
-// The steal time of a machine that is almost idle is mostly the cost of waking it, which says little about a busy one.
-// It counts only if isCandidate, so that it starts no move but can prevent one.
-func (m *CPUShareMeter) GetShare(isCandidate bool) uint32 {
-	if len(m.probes) == 0 {
-		return 0
+// findProbe returns the index of the latest probe that precedes the last one by at least age, or -1.
+func (m *CPUShareMeter) findProbe(age time.Duration) int {
+	index, isExact := slices.BinarySearchFunc(m.probes, m.probes[len(m.probes)-1].Time.Add(-age),
+		func(probe recordedProbe, start time.Time) int { return probe.Time.Compare(start) })
+	if isExact {
+		return index
 	}
-	first, last := m.probes[0], m.probes[len(m.probes)-1]
+	return index - 1
+}
+
+// measureSince returns the share of the time since the probe at index in which the process was not suspended, and the
+// positive share of their demand that its CPUs got. The steal time of a machine that is almost idle is mostly the cost
+// of waking it, which says little about a busy one. So it can prevent a move, but start none.
+func (m *CPUShareMeter) measureSince(index int) (running, scheduled float64) {
+	first, last := m.probes[index], m.probes[len(m.probes)-1]
 	elapsed := last.Time.Sub(first.Time).Seconds()
-	if elapsed < sampleWindow.Seconds() {
-		return 0
+	running, scheduled = 1-(last.suspendedTime-first.suspendedTime).Seconds()/elapsed, 1
+	busy, steal := (last.BusyTime - first.BusyTime).Seconds(), (last.StealTime - first.StealTime).Seconds()
+	if busy > 0 && steal > 0 && (busy+steal >= minDemand*elapsed || !last.IsHolder) {
+		scheduled = busy / (busy + steal)
 	}
-	withheld := (last.suspendedTime - first.suspendedTime).Seconds() / elapsed
-	steal := (last.StealTime - first.StealTime).Seconds()
-	if demand := steal + (last.BusyTime - first.BusyTime).Seconds(); demand >= minDemand*elapsed || (isCandidate && steal > 0) {
-		withheld = max(withheld, steal/demand)
-	}
-	return uint32(max((1-withheld)*FullCPUShare, 1))
+	return running, scheduled
+}
+
+func convertToPercent(share float64) uint32 {
+	return uint32(min(max(share*FullCPUShare, 1), FullCPUShare))
 }

@@ -7,47 +7,71 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// probeStep is the growth of each field of a Probe.
+// probeStep is the growth of each counter of a Probe.
 type probeStep struct{ elapsed, process, busy, steal time.Duration }
 
-func TestCPUShareCountsSuspensionsAndStealTimeButNotLoad(t *testing.T) {
-	const ms = time.Millisecond
-	usual := probeStep{elapsed: ProbeInterval, process: 80 * ms, busy: 80 * ms}
-	for name, test := range map[string]struct {
-		cycle                             []probeStep
-		expectedHolder, expectedCandidate uint32
-	}{
-		"steady":             {[]probeStep{usual}, 100, 100},
-		"short waits":        {[]probeStep{{elapsed: ProbeInterval + minSuspension - 1}}, 100, 100},
-		"CPU quota":          {[]probeStep{usual, {elapsed: 80 * ms, process: 40 * ms}}, 40, 40},
-		"own run queue":      {[]probeStep{usual, {elapsed: 80 * ms, process: 320 * ms}}, 100, 100},
-		"steal time":         {[]probeStep{{elapsed: ProbeInterval, busy: 60 * ms, steal: 20 * ms}}, 75, 75},
-		"steal time if idle": {[]probeStep{{elapsed: ProbeInterval, busy: ms, steal: ms}}, 100, 50},
-	} {
-		meter, probe := CPUShareMeter{}, Probe{Time: time.Now()}
-		meter.AddProbe(probe)
-		require.Zero(t, meter.GetShare(false), name)
-		for range 100 {
-			for _, step := range test.cycle {
-				probe = Probe{
-					probe.Time.Add(step.elapsed), probe.ProcessTime + step.process, probe.BusyTime + step.busy,
-					probe.StealTime + step.steal,
-				}
-				meter.AddProbe(probe)
+const ms = time.Millisecond
+
+var (
+	usualStep  = probeStep{elapsed: ProbeInterval, process: 80 * ms, busy: 80 * ms}
+	stolenStep = probeStep{elapsed: ProbeInterval, busy: 40 * ms, steal: 40 * ms}
+)
+
+type probedProcess struct {
+	CPUShareMeter
+	Probe
+}
+
+// runFor repeats cycle, and returns the last shares.
+func (p *probedProcess) runFor(duration time.Duration, cycle ...probeStep) (shares CPUShares) {
+	for end := p.Time.Add(duration); p.Time.Before(end); {
+		for _, step := range cycle {
+			p.Probe = Probe{
+				p.Time.Add(step.elapsed), p.ProcessTime + step.process, p.BusyTime + step.busy, p.StealTime + step.steal,
+				p.IsHolder,
 			}
+			shares = p.AddProbe(p.Probe)
 		}
-		require.InDelta(t, test.expectedHolder, meter.GetShare(false), 1, name)
-		require.InDelta(t, test.expectedCandidate, meter.GetShare(true), 1, name)
+	}
+	return shares
+}
+
+func TestCPUSharesCountSuspensionsAndStealTimeButNotLoad(t *testing.T) {
+	for name, test := range map[string]struct {
+		cycle    []probeStep
+		expected CPUShares
+	}{
+		"steady":             {[]probeStep{usualStep}, CPUShares{100, 100}},
+		"short waits":        {[]probeStep{{elapsed: ProbeInterval + minSuspension - 1}}, CPUShares{100, 100}},
+		"CPU quota":          {[]probeStep{usualStep, {elapsed: 80 * ms, process: 40 * ms}}, CPUShares{40, 40}},
+		"own run queue":      {[]probeStep{usualStep, {elapsed: 80 * ms, process: 320 * ms}}, CPUShares{100, 100}},
+		"steal time":         {[]probeStep{stolenStep}, CPUShares{100, 50}},
+		"suspended machine":  {[]probeStep{usualStep, {elapsed: 80 * ms, steal: 120 * ms}}, CPUShares{100, 40}},
+		"steal time if idle": {[]probeStep{{elapsed: ProbeInterval, busy: ms, steal: ms}}, CPUShares{100, 100}},
+	} {
+		p := probedProcess{Probe: Probe{IsHolder: true}}
+		require.Zero(t, p.runFor(sampleWindow/2, test.cycle...), name)
+		actual := p.runFor(2*sustainedWindow, test.cycle...)
+		require.InDelta(t, test.expected.Recent, actual.Recent, 1, name)
+		require.InDelta(t, test.expected.Sustained, actual.Sustained, 1, name)
 	}
 }
 
-func TestOnePauseLowersCPUShareForOneWindow(t *testing.T) {
-	meter, now := CPUShareMeter{}, time.Now()
-	meter.AddProbe(Probe{Time: now})
-	for elapsed := time.Duration(0); elapsed <= sampleWindow; elapsed += ProbeInterval {
-		meter.AddProbe(Probe{Time: now.Add(time.Minute + elapsed)})
-		require.Equal(t, elapsed == sampleWindow, meter.GetShare(false) == FullCPUShare, "after %s", elapsed)
+func TestBurstOfStealTimeOrOnePauseIsNoDisadvantage(t *testing.T) {
+	for _, burst := range []probeStep{stolenStep, {elapsed: 10 * time.Second}} {
+		p := probedProcess{Probe: Probe{IsHolder: true}}
+		healthy := p.runFor(2*sustainedWindow, usualStep)
+		require.False(t, p.runFor(5*time.Second, burst).isDisadvantagedAgainst(healthy))
+		require.False(t, p.runFor(sampleWindow, usualStep).isThrottledAgainst(healthy))
 	}
+}
+
+func TestFormerHolderReportsItsShareInTheRole(t *testing.T) {
+	p := probedProcess{Probe: Probe{IsHolder: true}}
+	p.runFor(2*sustainedWindow, stolenStep)
+	p.IsHolder = false
+	require.EqualValues(t, 50, p.runFor(maxBackoff-time.Second, usualStep).Sustained)
+	require.EqualValues(t, FullCPUShare, p.runFor(time.Second, usualStep).Sustained)
 }
 
 func TestPenaltyFollowsOnlyACPUShareFarBelowTheOthers(t *testing.T) {

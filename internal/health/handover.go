@@ -14,30 +14,36 @@ const obstacleRoleIsCause = "the role has returned from a holder that was slow t
 
 // Candidate is a process that has a role or could take it.
 type Candidate struct {
-	Name  string
-	Delay time.Duration
-	// CPUShare is a result of CPUShareMeter.GetShare, or zero if it is unknown.
-	CPUShare uint32
+	Name      string
+	Delay     time.Duration
+	CPUShares CPUShares
+	// IsPreferred selects this candidate among the successors, unless another is clearly faster.
+	IsPreferred bool
 	// Obstacle, if not empty, says why the role cannot move to this process, or for the holder why it cannot leave.
 	Obstacle string
 }
 
-// isSlowerThan reports whether c has a clearly longer delay than other, or less than shareRatio times its CPU share.
-// Neither counts if other is clearly worse in the other respect.
-func (c Candidate) isSlowerThan(other Candidate, shareRatio float64) bool {
-	return (IsSlower(c.Delay, other.Delay) || hasLessCPU(c.CPUShare, other.CPUShare, shareRatio)) &&
-		!IsSlower(other.Delay, c.Delay) && !hasLessCPU(other.CPUShare, c.CPUShare, throttledRatio)
+// isSlowerThan reports whether c has a clearly longer delay than other, is throttled, or with countsSustained is
+// disadvantaged. None of that counts if other has a clearly longer delay or is throttled.
+func (c Candidate) isSlowerThan(other Candidate, countsSustained bool) bool {
+	return (IsSlower(c.Delay, other.Delay) || c.CPUShares.isThrottledAgainst(other.CPUShares) ||
+		(countsSustained && c.CPUShares.isDisadvantagedAgainst(other.CPUShares))) &&
+		!IsSlower(other.Delay, c.Delay) && !other.CPUShares.isThrottledAgainst(c.CPUShares)
 }
 
 // IsDisadvantagedAgainst reports whether a Handover could move a role from c to other.
-func (c Candidate) IsDisadvantagedAgainst(other Candidate) bool {
-	return c.isSlowerThan(other, disadvantagedRatio)
-}
+func (c Candidate) IsDisadvantagedAgainst(other Candidate) bool { return c.isSlowerThan(other, true) }
 
-// isFasterThan orders the candidates for a role. Small differences of the CPU share are noise.
-func (c Candidate) isFasterThan(other Candidate) bool {
-	return c.Delay < other.Delay && !hasLessCPU(c.CPUShare, other.CPUShare, disadvantagedRatio) ||
-		other.IsDisadvantagedAgainst(c)
+// isBetterThan orders the candidates for a role.
+func (c Candidate) isBetterThan(other Candidate) bool {
+	switch {
+	case other.IsDisadvantagedAgainst(c) != c.IsDisadvantagedAgainst(other):
+		return other.IsDisadvantagedAgainst(c)
+	case c.IsPreferred != other.IsPreferred:
+		return c.IsPreferred
+	default:
+		return c.Delay < other.Delay
+	}
 }
 
 // Decision is the result of Handover.Decide. The zero value keeps the role, and has nothing to report.
@@ -77,7 +83,7 @@ func (h *Handover) ObserveHolder(now time.Time, holder, local Candidate) {
 		h.predecessorTime = now
 	}
 	h.isFaultConfirmed = now.Sub(h.decisionTime) > sampleWindow &&
-		(h.isFaultConfirmed || local.IsDisadvantagedAgainst(holder))
+		(h.isFaultConfirmed || local.isSlowerThan(holder, false))
 }
 
 func (h *Handover) resetSlowness() {
@@ -95,20 +101,16 @@ func (h *Handover) isRoleTheCause(now time.Time) bool {
 	return h.Backoff.IsActive(now) && !h.isFaultConfirmed && h.HasSlowPredecessor(now)
 }
 
-// getShareRatio returns the ratio of CPU shares below which this holder is slow. Which machines are disadvantaged changes
-// within minutes, so that starts no move after a recent one, for a time that doubles with each return of the role.
-func (h *Handover) getShareRatio(now time.Time) float64 {
-	if h.Backoff.IsActive(now) || h.HasSlowPredecessor(now) {
-		return throttledRatio
-	}
-	return disadvantagedRatio
+// hasRecentMove reports whether this holder has just replaced a slow one, or has the role back within its backoff.
+func (h *Handover) hasRecentMove(now time.Time) bool {
+	return h.Backoff.IsActive(now) || h.HasSlowPredecessor(now)
 }
 
 // Decide compares holder, which is this process, with the other candidates. It names a successor in each call
 // until the role has moved, so the caller may fail and try again.
 func (h *Handover) Decide(now time.Time, holder Candidate, candidates []Candidate) Decision {
 	elapsed := h.measureElapsed(now)
-	best, isSlow := selectFasterCandidate(holder, candidates, h.getShareRatio(now))
+	best, isSlow := selectFasterCandidate(holder, candidates, !h.hasRecentMove(now))
 	if !isSlow {
 		if h.slowDuration -= elapsed; h.slowDuration <= 0 {
 			h.resetSlowness()
@@ -140,15 +142,15 @@ func (h *Handover) Decide(now time.Time, holder Candidate, candidates []Candidat
 	return Decision{Reason: describeDelays(holder, best) + ", but " + obstacle}
 }
 
-// selectFasterCandidate returns the fastest of the candidates than which holder is slower. It prefers those
+// selectFasterCandidate returns the best of the candidates than which holder is slower. It prefers those
 // without an obstacle.
-func selectFasterCandidate(holder Candidate, candidates []Candidate, shareRatio float64) (best Candidate, isFound bool) {
+func selectFasterCandidate(holder Candidate, candidates []Candidate, countsSustained bool) (best Candidate, isFound bool) {
 	for _, candidate := range candidates {
-		isBetter := candidate.isFasterThan(best)
+		isBetter := candidate.isBetterThan(best)
 		if isEligible := candidate.Obstacle == ""; isEligible != (best.Obstacle == "") {
 			isBetter = isEligible
 		}
-		if holder.isSlowerThan(candidate, shareRatio) && (!isFound || isBetter) {
+		if holder.isSlowerThan(candidate, countsSustained) && (!isFound || isBetter) {
 			best, isFound = candidate, true
 		}
 	}
@@ -157,8 +159,9 @@ func selectFasterCandidate(holder Candidate, candidates []Candidate, shareRatio 
 
 func describeDelays(holder, other Candidate) string {
 	if !IsSlower(holder.Delay, other.Delay) {
-		return fmt.Sprintf("the CPU share of %s is %d%%, and that of %s is %d%%",
-			holder.Name, holder.CPUShare, other.Name, other.CPUShare)
+		return fmt.Sprintf("the CPU share of %s is %d%% (%d%% over %s), and that of %s is %d%% (%d%%)",
+			holder.Name, holder.CPUShares.Recent, holder.CPUShares.Sustained, sustainedWindow,
+			other.Name, other.CPUShares.Recent, other.CPUShares.Sustained)
 	}
 	return fmt.Sprintf("the delay of %s is %s, and that of %s is %s",
 		holder.Name, holder.Delay.Round(time.Microsecond), other.Name, other.Delay.Round(time.Microsecond))

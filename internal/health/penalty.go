@@ -26,7 +26,7 @@ const (
 type Store struct {
 	Name  string
 	Delay time.Duration
-	// CPUShare is that of a Candidate.
+	// CPUShare is CPUShares.Recent.
 	CPUShare uint32
 	// Lag is the age of the oldest batch that storage has not applied, and ReadLatency the mean duration of its
 	// reads. Either alone can hide a slow store: reads are fast again once they go to other copies, and a slow

@@ -13,11 +13,15 @@ import (
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-var cpuShareGauge = metrics.NewGauge("seqkv_store_cpu_share_percent",
-	"Share of the last second in which this store could run when it had work, or zero if it has no log replica.")
+var (
+	cpuShareGauge = metrics.NewGauge("seqkv_store_cpu_share_percent",
+		"Share of the last second in which this store was not suspended, or zero if it has no log replica.")
+	sustainedShareGauge = metrics.NewGauge("seqkv_store_sustained_cpu_share_percent",
+		"The same over 20 s and with steal time. On a former leader it is at most the last value as the leader.")
+)
 
-// cpuShareProbe measures Report.CpuShare.
-type cpuShareProbe struct{ share atomic.Uint32 }
+// cpuShareProbe measures the health.CPUShares of the report.
+type cpuShareProbe struct{ recent, sustained atomic.Uint32 }
 
 // run probes while the process has a replica, until ctx ends. readsCounters is Config.OwnsProcess.
 func (p *cpuShareProbe) run(ctx context.Context, replicas *partition.Set, readsCounters bool) {
@@ -33,14 +37,16 @@ func (p *cpuShareProbe) run(ctx context.Context, replicas *partition.Set, readsC
 					probe.BusyTime, probe.StealTime = platform.ReadMachineCPUTimes()
 				}
 			}
-			meter.AddProbe(probe)
-			p.publishShare(meter.GetShare(!replicas.GetKnownLeader(0).IsLocal))
+			probe.IsHolder = replicas.GetKnownLeader(0).IsLocal
+			p.publishShares(meter.AddProbe(probe))
 		}
-		p.publishShare(0)
+		p.publishShares(health.CPUShares{})
 	}
 }
 
-func (p *cpuShareProbe) publishShare(share uint32) {
-	p.share.Store(share)
-	cpuShareGauge.Set(float64(share))
+func (p *cpuShareProbe) publishShares(shares health.CPUShares) {
+	p.recent.Store(shares.Recent)
+	p.sustained.Store(shares.Sustained)
+	cpuShareGauge.Set(float64(shares.Recent))
+	sustainedShareGauge.Set(float64(shares.Sustained))
 }

@@ -60,8 +60,8 @@ func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *cluste
 		Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
 		HasFeed: b.retention.HasFeed(), Zone: b.config.Zone, CpuDelay: b.cpuMeter.GetDelay().Microseconds(),
 		EnqueuedBytes: b.enqueuer.GetEnqueuedBytes(), ClientVersion: b.clientVersion.Load(),
-		CpuShare: b.cpuProbe.share.Load(),
 	}
+	report.CpuShare, report.SustainedCpuShare = b.cpuProbe.recent.Load(), b.cpuProbe.sustained.Load()
 	logProblem := cmp.Or(b.replicas.AddToReport(report, layout, now), b.describeMissingFiles(layout))
 	b.router.AddToReport(report, now)
 	isWarming := b.shards.AddToReport(report, now)

@@ -1489,9 +1489,9 @@ type Report struct {
 	Delay int64 `protobuf:"varint,35,opt,name=delay,proto3" json:"delay,omitempty"`
 	// The same for the median round trip of each peer, which includes queueing.
 	MedianDelay int64 `protobuf:"varint,36,opt,name=median_delay,json=medianDelay,proto3" json:"median_delay,omitempty"`
-	// The percentage of the last second in which the sender could run when it had work. It is zero without a replica, and
-	// before protocol version 6.
-	CpuShare uint32 `protobuf:"varint,37,opt,name=cpu_share,json=cpuShare,proto3" json:"cpu_share,omitempty"`
+	// The fields of health.CPUShares. They are zero without a replica, and before protocol version 6.
+	CpuShare          uint32 `protobuf:"varint,37,opt,name=cpu_share,json=cpuShare,proto3" json:"cpu_share,omitempty"`
+	SustainedCpuShare uint32 `protobuf:"varint,38,opt,name=sustained_cpu_share,json=sustainedCpuShare,proto3" json:"sustained_cpu_share,omitempty"`
 	// From 0 to 100. It grows while delay exceeds that of the other processes.
 	Penalty uint32 `protobuf:"varint,31,opt,name=penalty,proto3" json:"penalty,omitempty"`
 	// Absent unless the copies in extents lack something.
@@ -1740,6 +1740,13 @@ func (x *Report) GetMedianDelay() int64 {
 func (x *Report) GetCpuShare() uint32 {
 	if x != nil {
 		return x.CpuShare
+	}
+	return 0
+}
+
+func (x *Report) GetSustainedCpuShare() uint32 {
+	if x != nil {
+		return x.SustainedCpuShare
 	}
 	return 0
 }
@@ -3496,7 +3503,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\x12!\n" +
 	"\frestore_time\x18\x04 \x01(\x03R\vrestoreTime\x122\n" +
 	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\x124\n" +
-	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\"\xfe\x0e\n" +
+	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\"\xae\x0f\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3525,7 +3532,8 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\alatency\x18\x1e \x01(\x03R\alatency\x12\x14\n" +
 	"\x05delay\x18# \x01(\x03R\x05delay\x12!\n" +
 	"\fmedian_delay\x18$ \x01(\x03R\vmedianDelay\x12\x1b\n" +
-	"\tcpu_share\x18% \x01(\rR\bcpuShare\x12\x18\n" +
+	"\tcpu_share\x18% \x01(\rR\bcpuShare\x12.\n" +
+	"\x13sustained_cpu_share\x18& \x01(\rR\x11sustainedCpuShare\x12\x18\n" +
 	"\apenalty\x18\x1f \x01(\rR\apenalty\x12*\n" +
 	"\x04loss\x18( \x01(\v2\x16.seqkv.cluster.v1.LossR\x04loss\x12)\n" +
 	"\x10needs_checkpoint\x18) \x01(\bR\x0fneedsCheckpoint\x12)\n" +

@@ -486,6 +486,7 @@ func (m *Report) CloneVT() *Report {
 	r.Delay = m.Delay
 	r.MedianDelay = m.MedianDelay
 	r.CpuShare = m.CpuShare
+	r.SustainedCpuShare = m.SustainedCpuShare
 	r.Penalty = m.Penalty
 	r.Loss = m.Loss.CloneVT()
 	r.NeedsCheckpoint = m.NeedsCheckpoint
@@ -1904,6 +1905,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.CpuShare != that.CpuShare {
+		return false
+	}
+	if this.SustainedCpuShare != that.SustainedCpuShare {
 		return false
 	}
 	if !this.Loss.EqualVT(that.Loss) {
@@ -4326,6 +4330,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.SustainedCpuShare != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SustainedCpuShare))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.CpuShare != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuShare))
 		i--
@@ -6485,6 +6496,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.CpuShare != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CpuShare))
+	}
+	if m.SustainedCpuShare != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SustainedCpuShare))
 	}
 	if m.Loss != nil {
 		l = m.Loss.SizeVT()
@@ -10654,6 +10668,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CpuShare |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SustainedCpuShare", wireType)
+			}
+			m.SustainedCpuShare = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SustainedCpuShare |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17987,6 +18020,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CpuShare |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SustainedCpuShare", wireType)
+			}
+			m.SustainedCpuShare = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SustainedCpuShare |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

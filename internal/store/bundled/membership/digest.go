@@ -136,7 +136,7 @@ func clearMeasurements(report *clusterpb.Report) *clusterpb.Report {
 	report.StoredBytes, report.Load, report.EnqueuedBytes, report.ClientVersion = 0, 0, 0, 0
 	report.AppliedSequence, report.ReadLatency = min(report.AppliedSequence, 1), min(report.ReadLatency, 1)
 	report.MissDelay, report.TableReadLatency = min(report.MissDelay, 1), min(report.TableReadLatency, 1)
-	report.Penalty, report.CpuShare = report.Penalty/penaltyStep, 0
+	report.Penalty, report.CpuShare, report.SustainedCpuShare = report.Penalty/penaltyStep, 0, 0
 	if report.Import != nil {
 		report.Import.CopiedBytes = 0
 	}

@@ -31,7 +31,10 @@ func newLeaderPolicy(partition uint32, now time.Time) *leaderPolicy {
 
 // describeHolder accepts a nil report.
 func describeHolder(report *clusterpb.Report) health.Candidate {
-	return health.Candidate{Name: report.GetName(), Delay: membership.GetDelay(report), CPUShare: report.GetCpuShare()}
+	return health.Candidate{
+		Name: report.GetName(), Delay: membership.GetDelay(report),
+		CPUShares: health.CPUShares{Recent: report.GetCpuShare(), Sustained: report.GetSustainedCpuShare()},
+	}
 }
 
 // describeCandidate accepts a nil report, which has no delay. A successor must be faster in most of its round
@@ -70,7 +73,10 @@ func (p *leaderPolicy) selectSuccessor(view *membership.View, isSettled bool, no
 	}
 	var members []health.Candidate
 	for _, name := range view.Topology.Partitions[p.partition].Placement.Members {
-		members = append(members, describeCandidate(view.Reports[name]))
+		member := describeCandidate(view.Reports[name])
+		// The lease follows the leadership of the commit log, so any other successor would cause a second handoff.
+		member.IsPreferred = p.partition == 0 && name == view.Local.State.GetStandby().GetCandidate().GetName()
+		members = append(members, member)
 	}
 	decision := p.handover.Decide(now, local, members)
 	if view.IsUnableToReceive(local.Name) && local.Obstacle == "" && !p.handover.Backoff.IsActive(now) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/health"
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 )
@@ -148,9 +149,10 @@ func TestBlockedMoveIsReportedAndResumes(t *testing.T) {
 	require.Equal(t, 1, c.runFor(membership.TickInterval, nil))
 }
 
+// setCPUShares sets both shares of each member.
 func (c *policyCluster) setCPUShares(shares ...uint32) {
 	for index, name := range policyMembers {
-		c.reports[name].CpuShare = shares[index]
+		c.reports[name].CpuShare, c.reports[name].SustainedCpuShare = shares[index], shares[index]
 	}
 }
 
@@ -188,7 +190,7 @@ func TestMovesBecomeRareIfTheBestCPUShareKeepsMoving(t *testing.T) {
 	c, transferCount := newPolicyCluster(0), 0
 	for round := range 360 {
 		c.setCPUShares(70, 70, 70)
-		c.reports[policyMembers[round%len(policyMembers)]].CpuShare = 100
+		c.reports[policyMembers[round%len(policyMembers)]].SustainedCpuShare = 100
 		transferCount += c.runFor(10*time.Second, nil)
 	}
 	require.LessOrEqual(t, transferCount, 30)
@@ -196,4 +198,15 @@ func TestMovesBecomeRareIfTheBestCPUShareKeepsMoving(t *testing.T) {
 	c.setCPUShares(100, 100, 100)
 	c.reports[c.leader].CpuShare = 30
 	require.Equal(t, 1, c.runFor(3*time.Second, nil), "a throttled leader must not wait for the backoff")
+}
+
+func TestThrottledLeaderPrefersTheStoreOfTheStandby(t *testing.T) {
+	for standbyShare, expected := range map[uint32]string{90: "c", 55: "b"} {
+		c := newPolicyCluster(0)
+		c.setDelay("c", 2*fastDelay)
+		c.setCPUShares(30, 100, standbyShare)
+		c.reports["a"].State = &pb.State{Standby: &pb.Slot{Candidate: &pb.Candidate{Name: "c"}}}
+		require.Equal(t, 1, c.runFor(time.Minute, nil))
+		require.Equal(t, expected, c.leader)
+	}
 }
