@@ -21,13 +21,13 @@ const (
 	sourceTicks = 1000
 )
 
-// The score of a source rises by missScore for each of its blocks that is missing when the reference arrives, and
-// falls by one for each other. The source is late from when it reaches lateScore until it is zero again. So that takes
-// three consecutive misses or a lasting share of a fifth, and a single block that loses a race has no effect.
+// The score of a source rises by missScore for each tick in which one of its blocks is missing when the reference arrives,
+// and falls by one for each other block. A follower that was stalled misses many at once, although they are in its
+// sockets. The source is late from when it reaches lateScore, which takes misses in three ticks or a lasting share of a
+// fifth, until it is zero again. Meanwhile its relay sends only a few blocks per second, so each counts missScore.
 const (
 	missScore = 4
 	lateScore = 3 * missScore
-	maxScore  = 6 * missScore
 	// maxSources limits the sources that have a score.
 	maxSources = 1024
 )
@@ -35,8 +35,8 @@ const (
 type sourceScore struct {
 	score  int
 	isLate bool
-	// tick is the time of the last reference.
-	tick int64
+	// tick is the time of the last reference, and missTick that of the last miss.
+	tick, missTick int64
 }
 
 type heldMessage struct {
@@ -183,20 +183,25 @@ func (r *replica) tickBlocks() {
 	}
 }
 
-// scoreSource tells the leader at once when a source becomes late.
+// scoreSource tells the leader at once when a source becomes late, and when that ends.
 func (r *replica) scoreSource(source uint32, isPresent bool) {
 	current, isKnown := r.scores[source]
 	wasLate := current.isLate
 	switch {
-	case isPresent && current.score <= 1:
-		delete(r.scores, source)
-		return
+	case isPresent && wasLate:
+		current.score -= missScore
 	case isPresent:
 		current.score--
 	case !isKnown && len(r.scores) >= maxSources:
 		return
-	default:
-		current.score = min(current.score+missScore, maxScore)
+	case !isKnown || current.missTick != r.now:
+		current.score, current.missTick = min(current.score+missScore, lateScore), r.now
+	}
+	if current.score <= 0 {
+		if delete(r.scores, source); wasLate {
+			r.broadcastHealth()
+		}
+		return
 	}
 	if r.scores == nil {
 		r.scores = map[uint32]sourceScore{}

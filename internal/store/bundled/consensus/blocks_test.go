@@ -221,12 +221,25 @@ func TestLateRelayStopsDelayingCommits(t *testing.T) {
 			require.True(t, isOmitted)
 
 			delay = 0
-			hopCount, isOmitted = late.commitBlocks(leader, maxScore+2*healthIntervalTicks)
+			hopCount, isOmitted = late.commitBlocks(leader, lateScore/missScore+2)
 			require.Equal(t, 2, hopCount)
 			require.True(t, isOmitted)
 			require.Equal(t, term, leader.term)
 		})
 	}
+}
+
+func TestBurstOfMissesLeavesRelayTimely(t *testing.T) {
+	s, leader := newBlockGroup()
+	delay := testHopTime + time.Millisecond
+	relay := &simulatedRelay{simulator: s, getDelay: func(*simulatedNode) time.Duration { return delay }}
+	for range 2 * lateScore {
+		relay.proposeBlock(leader, relay.newBlock(), false)
+	}
+	s.runFor(4 * testHopTime)
+	delay = 0
+	_, isOmitted := relay.commitBlocks(leader, 1)
+	require.True(t, isOmitted)
 }
 
 func TestLostFetchIsRepairedByRaft(t *testing.T) {
