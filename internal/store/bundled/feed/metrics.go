@@ -13,6 +13,8 @@ var (
 		"Rounds of changes that this replica of the commit log has made for one store that was behind.")
 	forwardedBytes = metrics.NewCounter("seqkv_store_forwarded_bytes_total",
 		"Bytes of changes that this store has passed on to the other copies of its shards.")
-	forwardFailures = metrics.NewCounter("seqkv_store_forward_failures_total",
-		"Times that this store has turned to the log because forwarded changes were late or missing.")
+	forwardTimeouts = metrics.NewCounter("seqkv_store_forward_timeouts_total",
+		"Times that this store has turned to the log because forwarded changes were late.")
+	forwardRefusals = metrics.NewCounter("seqkv_store_forward_refusals_total",
+		"Times that this store has turned to the log because a forwarder lacked changes or had closed its stream.")
 )

@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// minExclusion is how long a store is not asked to forward after a failure. It doubles with each further one, up to
-	// maxExclusion, until the store has not failed for twice that.
-	minExclusion = 2 * time.Second
-	maxExclusion = 32 * time.Second
+	// minExclusion is how long a store is not asked to forward after a failure. A timeout, which has delayed storage,
+	// doubles that up to maxExclusion if the previous exclusion has ended within maxExclusion.
+	minExclusion = 500 * time.Millisecond
+	maxExclusion = 8 * time.Second
 )
 
 // sourcePlan divides the extents of a store among the sources of their changes.
@@ -127,9 +127,9 @@ type exclusion struct {
 	duration time.Duration
 }
 
-func (e exclusions) addFailure(name string) {
+func (e exclusions) addFailure(name string, isTimeout bool) {
 	duration := minExclusion
-	if last, isFound := e[name]; isFound && time.Since(last.start) < last.duration+2*maxExclusion {
+	if last, isFound := e[name]; isFound && isTimeout && time.Since(last.start) < last.duration+maxExclusion {
 		duration = min(2*last.duration, maxExclusion)
 	}
 	e[name] = exclusion{start: time.Now(), duration: duration}

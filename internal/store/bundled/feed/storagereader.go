@@ -24,7 +24,7 @@ const (
 	// thus continues, and is forwarded, while this store waits for a peer.
 	maxReceivedChunks = 12
 	// forwardTimeout, plus two intervals of rounds, is how long a peer's changes may arrive after the log's.
-	forwardTimeout = 60 * time.Millisecond
+	forwardTimeout = 80 * time.Millisecond
 	// planInterval separates two reviews of the sources.
 	planInterval = 250 * time.Millisecond
 )
@@ -215,8 +215,13 @@ func (s *StorageReader) addPeerChanges(ctx context.Context, delivery *Delivery, 
 	for _, peer := range s.peers {
 		if err := peer.addChanges(ctx, delivery); err != nil {
 			slog.Debug("reading shards from the log instead of their forwarder", "forwarder", peer.name, "cause", err)
-			forwardFailures.Inc()
-			s.excluded.addFailure(peer.name)
+			isTimeout := errors.Is(err, errForwardTimeout)
+			if isTimeout {
+				forwardTimeouts.Inc()
+			} else {
+				forwardRefusals.Inc()
+			}
+			s.excluded.addFailure(peer.name, isTimeout)
 			isComplete = false
 		}
 	}
