@@ -11,6 +11,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 type versionSample struct {
@@ -29,9 +30,6 @@ type leaderState struct {
 	versions []versionSample
 	planner  *topology.Planner
 	replacer topology.PartitionReplacer
-	// queueSizer had its last round at lastSizing.
-	queueSizer *topology.QueueSizer
-	lastSizing time.Time
 	// usages is not nil while they are being fetched.
 	usages    chan map[string]*clusterpb.Usage
 	lastFetch time.Time
@@ -40,7 +38,7 @@ type leaderState struct {
 func (c *Controller) newLeaderState(tasks *sync.WaitGroup) *leaderState {
 	return &leaderState{
 		Controller: c, tasks: tasks, lastSeen: make(map[string]time.Time), versions: []versionSample{{}},
-		planner: topology.NewPlanner(c.config.MinShardBytes), queueSizer: topology.NewQueueSizer(c.config.PartitionRate),
+		planner: topology.NewPlanner(c.config.MinShardBytes),
 	}
 }
 
@@ -73,9 +71,9 @@ func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *
 	if state := l.config.Cluster.GetState(); state != nil {
 		topology.RemoveReleasedPartitions(next, view.Reports, state)
 	}
-	if now.Sub(l.lastSizing) >= l.config.BalanceInterval {
-		l.lastSizing = now
-		l.queueSizer.PlanRound(next, view.Reports, now)
+	// The request path of cluster version 5 may need the partitions that it has opened.
+	if l.config.Cluster.GetState().GetClusterVersion() >= wire.ClusterVersion6 {
+		topology.CloseSurplusPartitions(next)
 	}
 	select {
 	case usages := <-l.usages:
