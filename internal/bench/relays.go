@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 
 	"github.com/seqkv/seqkv/internal/devcluster"
@@ -58,7 +57,8 @@ func (r *runner) getRelayAddress(nodeIndex int) string {
 	return r.relays[r.options.getRelayNumber(nodeIndex)-r.options.Part.Number].Address
 }
 
-// startRelays starts this part's relays. They may use every CPU, because they do the work of both nodes and stores.
+// startRelays starts this part's relays, on the CPUs of the stores. On those of the nodes, they would preempt nodes that
+// are pinned and cannot move to an idle one.
 func (r *runner) startRelays(ctx context.Context) error {
 	first, end := r.options.Part.getRange(r.options.RelayCount)
 	if first == end {
@@ -71,7 +71,6 @@ func (r *runner) startRelays(ctx context.Context) error {
 	if r.network != nil {
 		options.GetHost = r.getHost
 	}
-	cpus := slices.Concat(r.placement.nodeCPUs, r.placement.serviceCPUs)
 	if procs := cmp.Or(r.options.RelayProcs, r.placement.getAPINodeProcs(end-first)); procs > 0 {
 		options.Environment = append(options.Environment, "GOMAXPROCS="+strconv.Itoa(procs))
 	}
@@ -81,7 +80,5 @@ func (r *runner) startRelays(ctx context.Context) error {
 	}
 	r.relays, r.cleanups = relays.Processes, append(r.cleanups, relays.Close)
 	r.logf("starting %d relays", len(r.relays))
-	devcluster.SetAffinity(cpus)
-	defer devcluster.SetAffinity(r.placement.serviceCPUs)
 	return relays.Start(ctx)
 }
