@@ -10,7 +10,6 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/timing"
-	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -63,18 +62,16 @@ func (s *LinkSet) Close() {
 
 // maintainLink repeats runLink until ctx ends. It logs a failure that persists, with a rate limit.
 func (s *LinkSet) maintainLink(ctx context.Context, address string) {
-	for delay := timing.MinRetryDelay; ; delay = timing.DoubleRetryDelay(delay) {
-		if err := s.runLink(ctx, address); err == nil {
-			delay = timing.MinRetryDelay
-		} else if delay == timing.MaxRetryDelay && ctx.Err() == nil {
+	var redialer wire.Redialer
+	redialer.Run(ctx, func() bool {
+		err := s.runLink(ctx, address)
+		if err != nil && redialer.IsFailing() && ctx.Err() == nil {
 			unreachableLog.Do(func() {
 				slog.Warn("cannot open the verdict link to a store", "address", address, "error", err)
 			})
 		}
-		if !wakeup.Sleep(ctx, delay) {
-			return
-		}
-	}
+		return err == nil
+	})
 }
 
 // dialMember refuses an empty store: only the handshake compares cluster IDs, and it may join any cluster later.

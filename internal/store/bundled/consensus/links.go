@@ -129,32 +129,23 @@ func (l *Log) closeIdleLinks() {
 }
 
 func (l *Log) runLink(ctx context.Context, links *peerLinks, k *link) {
-	for delay := timing.MinRetryDelay; ctx.Err() == nil; delay = timing.DoubleRetryDelay(delay) {
+	(&wire.Redialer{Wake: k.redial}).Run(ctx, func() bool {
+		defer k.setConn(nil)
 		conn, err := l.dialReplica(ctx, k.address)
-		if err == nil {
-			connectTime := time.Now()
-			conn.Send(wire.Frame{Type: typeLinkHello}, k.hello)
-			k.setConn(conn)
-			var watcher sync.WaitGroup
-			watcher.Go(func() { watchConn(ctx, conn, k.hello.IsBulk) })
-			l.sendQueuedMessages(conn, k)
-			watcher.Wait()
-			// Whatever broke the control link has probably broken the bulk link too.
-			links.bulk.closeConn()
-			// A process whose replica is closed accepts a link and ends it at once.
-			if time.Since(connectTime) > timing.MaxRetryDelay {
-				delay = timing.MinRetryDelay
-			}
-		} else {
+		if err != nil {
 			l.logger.Debug("cannot connect to replica", "address", k.address, "error", err)
+			return false
 		}
-		k.setConn(nil)
-		select {
-		case <-ctx.Done():
-		case <-k.redial:
-		case <-time.After(delay):
-		}
-	}
+		conn.Send(wire.Frame{Type: typeLinkHello}, k.hello)
+		k.setConn(conn)
+		var watcher sync.WaitGroup
+		watcher.Go(func() { watchConn(ctx, conn, k.hello.IsBulk) })
+		l.sendQueuedMessages(conn, k)
+		watcher.Wait()
+		// Whatever broke the control link has probably broken the bulk link too.
+		links.bulk.closeConn()
+		return true
+	})
 }
 
 // dialReplica connects to the replica at address. A seed may belong to another cluster that has a member with this

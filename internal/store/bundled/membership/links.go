@@ -21,16 +21,18 @@ const pacedTicksPerMeasurement = 4
 
 // runSubscription keeps the links to p open until ctx ends.
 func (t *Tracker) runSubscription(ctx context.Context, p *Peer) {
-	for delay := time.Duration(0); wakeup.Sleep(ctx, delay); {
-		err := t.connectPeer(ctx, p)
-		if delay = timing.SlowPollInterval; t.GetView().IsStorageOnly() {
-			delay = PacedReportInterval
-		}
+	var redialer wire.Redialer
+	redialer.Run(ctx, func() bool {
+		err, delay := t.connectPeer(ctx, p), timing.SlowPollInterval
 		if errors.Is(err, txn.ErrIncompatible) {
 			slog.Warn("store peer is incompatible", "address", p.Address, "error", err)
 			delay = timing.PersistentRetryDelay
+		} else if t.GetView().IsStorageOnly() {
+			delay = PacedReportInterval
 		}
-	}
+		redialer.MinDelay, redialer.MaxDelay = delay, delay
+		return err == nil
+	})
 }
 
 func (t *Tracker) dialPeer(ctx context.Context, p *Peer) (*wire.Conn, error) {

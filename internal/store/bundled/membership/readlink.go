@@ -60,23 +60,23 @@ func (l *readLink) setPlan(isPossible, isPlanned bool) {
 // runReadLink keeps p.readLink open while it is needed, until ctx ends.
 func (t *Tracker) runReadLink(ctx context.Context, p *Peer) {
 	l := &p.readLink
-	for ctx.Err() == nil {
-		if !l.isPossible.Load() || (!l.isPlanned.Load() && !l.isUsed.Load() && !l.hasFailed.Load()) {
+	var redialer wire.Redialer
+	redialer.Run(ctx, func() bool {
+		for !l.isPossible.Load() || (!l.isPlanned.Load() && !l.isUsed.Load() && !l.hasFailed.Load()) {
 			t.setReadLinkFailure(l, false)
 			select {
 			case <-l.signal:
 			case <-ctx.Done():
+				return false
 			}
-			continue
 		}
-		if err := t.connectReadLink(ctx, p); err != nil {
-			delay := timing.MaxRetryDelay
-			if t.setReadLinkFailure(l, true) {
-				delay = timing.MinRetryDelay
-			}
-			wakeup.Sleep(ctx, delay)
+		err, delay := t.connectReadLink(ctx, p), timing.MinRetryDelay
+		if err != nil && !t.setReadLinkFailure(l, true) {
+			delay = timing.MaxRetryDelay
 		}
-	}
+		redialer.MinDelay, redialer.MaxDelay = delay, delay
+		return err == nil
+	})
 }
 
 // setReadLinkFailure reports whether hasFailed is news.
