@@ -12,7 +12,7 @@ const (
 	// procsPerLoop is the GOMAXPROCS that one receive loop can keep busy.
 	procsPerLoop = 16
 	// remoteRoundInterval is the period of a busy loop whose requests then wait for paced frames.
-	remoteRoundInterval = 500 * time.Microsecond
+	remoteRoundInterval = 800 * time.Microsecond
 )
 
 // receiveLoop receives from many nodes, and groups the reads of each round. See journal/poll-loop.md.

@@ -12,7 +12,7 @@ const (
 	// maxGroupReads is the size at which a group starts before the end of the input.
 	maxGroupReads = 32
 	// maxSeparateReads is the number of groups in progress from which reads share one in any case.
-	maxSeparateReads = 512
+	maxSeparateReads = 128
 )
 
 // pendingRead is a read that its queue has admitted, or will.

@@ -121,6 +121,9 @@ func (r *Round) finish(result Result, err error) {
 	r.onFinish()
 }
 
+// Done returns a channel that is closed once Await does not block.
+func (r *Round) Done() <-chan struct{} { return r.done }
+
 // Await returns the result of r, or an error once ctx ends.
 func (r *Round) Await(ctx context.Context) (Result, error) {
 	select {

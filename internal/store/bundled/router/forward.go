@@ -25,13 +25,15 @@ const (
 	maxSharedKeys = 256
 	// keysPerScan is the weight of a scan whose result is small.
 	keysPerScan = 16
+	// maxSlackInterval limits the interval between frames whose reads wait for the log in any case.
+	maxSlackInterval = 8 * time.Millisecond
 )
 
 // forwarder sends the calls for one peer.
 type forwarder struct {
 	peer *membership.Peer
-	// readLatency is the moving average of the time that the peer takes for a read, in nanoseconds.
-	readLatency atomic.Int64
+	// readLatency is the time that the peer takes for a read.
+	readLatency movingAverage
 	// appliedSequence is the batch of the peer's last answer to an early part.
 	appliedSequence atomic.Uint64
 	link            linkChecker
@@ -46,7 +48,7 @@ func newForwarder(peer *membership.Peer) *forwarder {
 	return &forwarder{peer: peer, pacer: flow.Pacer{InFlightCount: barrier.PacedFrameCount}}
 }
 
-func (f *forwarder) getLatency() time.Duration { return time.Duration(f.readLatency.Load()) }
+func (f *forwarder) getLatency() time.Duration { return f.readLatency.get() }
 
 // canShareFrame reports whether call is small, and waits for no batch that may be uncommitted.
 func (call *partCall) canShareFrame() bool {
@@ -64,8 +66,9 @@ func (call *partCall) canShareFrame() bool {
 	return keyCount <= maxSharedKeys
 }
 
-// forwardCall sends call to the peer, at once or with the next frame, and later to call.returned.
-func (f *forwarder) forwardCall(call *partCall, minInterval time.Duration) {
+// forwardCall sends call to the peer, at once or with the next frame, and later to call.returned. logLatency is the
+// expected wait of its read for the log, or zero. Part of what that exceeds the peer's latency serves to share frames.
+func (f *forwarder) forwardCall(call *partCall, minInterval, logLatency time.Duration) {
 	forwardedReads.Add(float64(len(call.parts)))
 	maxInterval := f.peer.GetCoalescingInterval()
 	if maxInterval == 0 || !call.canShareFrame() {
@@ -74,7 +77,8 @@ func (f *forwarder) forwardCall(call *partCall, minInterval time.Duration) {
 	}
 	f.mutex.Lock()
 	f.calls = append(f.calls, call)
-	f.pacer.MinInterval, f.pacer.MaxInterval = minInterval, maxInterval
+	slackInterval := min((logLatency-f.getLatency())*2/3, maxSlackInterval)
+	f.pacer.MinInterval, f.pacer.MaxInterval = max(minInterval, slackInterval), max(maxInterval, slackInterval)
 	isFirst, delay := len(f.calls) == 1, f.pacer.RequestSend(time.Now())
 	f.mutex.Unlock()
 	if isFirst && delay > 0 {
@@ -121,7 +125,7 @@ func (f *forwarder) sendCalls(calls []*partCall, isPaced bool) {
 				f.pacer.ObserveRoundTrip(latency)
 				f.mutex.Unlock()
 			}
-			f.readLatency.Add((int64(min(latency, timing.ResponseTimeout)) - f.readLatency.Load()) / 64)
+			f.readLatency.observe(min(latency, timing.ResponseTimeout))
 		}
 		shared.receiveHits(results, err, reads.MissReplyId)
 	})

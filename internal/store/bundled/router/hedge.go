@@ -94,10 +94,20 @@ type partExecution struct {
 	calls          []*partCall
 	returned       chan *partCall
 	remainingCount int
+	// logLatency is zero unless the read also waits for the log.
+	logLatency time.Duration
 }
 
 // executeParts sets the result of each of parts.
 func (r *Router) executeParts(ctx context.Context, table *routingTable, parts []*readPart) {
+	r.executePartsBeside(ctx, table, parts, nil)
+}
+
+// executePartsBeside is executeParts for a caller that also needs roundDone, if that is not nil. The log usually answers
+// last, so waiting for it first saves a wake-up for each copy.
+func (r *Router) executePartsBeside(
+	ctx context.Context, table *routingTable, parts []*readPart, roundDone <-chan struct{},
+) {
 	if len(parts) == 0 {
 		return
 	}
@@ -115,12 +125,28 @@ func (r *Router) executeParts(ctx context.Context, table *routingTable, parts []
 		remainingCount: len(parts),
 	}
 	r.hedges.addParts(len(parts))
+	if roundDone != nil {
+		e.logLatency = r.logLatency.get()
+	}
+	start := time.Now()
 	e.sendParts(parts)
 	timer := time.NewTimer(silentHedgeDelay)
 	defer timer.Stop()
+	if e.logLatency = 0; roundDone != nil {
+		select {
+		case <-roundDone:
+		case <-timer.C:
+			timer.Reset(0)
+		case <-ctx.Done():
+		}
+		r.logLatency.observe(min(time.Since(start), silentHedgeDelay))
+		for len(e.returned) > 0 {
+			e.completeCall(<-e.returned)
+		}
+	}
 	// The timeout is a last resort. A copy that is behind fails within timing.AttemptTimeout and a silent peer within
 	// timing.LinkTimeout, so a longer call is producing a large result.
-	for start := time.Now(); e.remainingCount > 0 && ctx.Err() == nil && time.Since(start) < timing.TransferTimeout; {
+	for e.remainingCount > 0 && ctx.Err() == nil && time.Since(start) < timing.TransferTimeout {
 		select {
 		case call := <-e.returned:
 			e.completeCall(call)
@@ -218,7 +244,7 @@ func (e *partExecution) sendParts(parts []*readPart) {
 		if call.target == nil {
 			local = call
 		} else {
-			e.table.forwarders[call.target].forwardCall(call, e.barrier.GetMinInterval())
+			e.table.forwarders[call.target].forwardCall(call, e.barrier.GetMinInterval(), e.logLatency)
 		}
 	}
 	if local != nil {

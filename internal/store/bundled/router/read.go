@@ -85,8 +85,12 @@ func (r *Router) askLogAndCopies(
 	round, answerIndex, err := r.config.Barrier.Start(barrier.Request{
 		IsFresh: isFresh, MinSequence: known.Sequence, Queries: early.queries,
 	})
+	var roundDone <-chan struct{}
+	if isFresh && err == nil {
+		roundDone = round.Done()
+	}
 	// Even without a quorum, a copy can answer for a snapshot that it has applied.
-	r.executeParts(ctx, table, early.parts)
+	r.executePartsBeside(ctx, table, early.parts, roundDone)
 	if err != nil || (!isFresh && !slices.ContainsFunc(early.parts, (*readPart).isBehind)) {
 		return partition.Head{}, err
 	}
