@@ -272,14 +272,16 @@ func TestDelaysAddToEachRoundTrip(t *testing.T) {
 
 func TestNodesUseTheRelaysOfTheirHosts(t *testing.T) {
 	t.Parallel()
-	report := runBench(t, "--relays=2", "--warmup=1s")
-	var relayNames []string
-	for _, machine := range report.Machines {
-		if machine.Role == "relay" && machine.Phases["store_stage:read"].Count > 0 {
-			relayNames = append(relayNames, machine.Name)
+	for _, transport := range []string{"embedded", "dial"} {
+		report := runBench(t, "--relays=2", "--warmup=1s", "--transport="+transport)
+		var relayNames []string
+		for _, machine := range report.Machines {
+			if machine.Role == "relay" && machine.Phases["store_stage:read"].Count > 0 {
+				relayNames = append(relayNames, machine.Name)
+			}
 		}
+		require.Equal(t, []string{"relay-1", "relay-2"}, relayNames, transport)
 	}
-	require.Equal(t, []string{"relay-1", "relay-2"}, relayNames)
 }
 
 func TestMergeHasEachHostAndObservedStore(t *testing.T) {

@@ -16,8 +16,9 @@ func (o *Options) normalizeRelays() error {
 		return fmt.Errorf("--relays is %d, expected 0 to --nodes (%d)", o.RelayCount, o.NodeCount)
 	case o.RelayCount == 0:
 		return nil
-	case o.Connection.isRemote():
-		return errors.New("--relays requires --transport embedded, because each 'seqkv node' has its own relay")
+	case o.Connection.isRemote() && o.RelayCount > o.APINodeCount:
+		return fmt.Errorf("--relays is %d, expected at most the %d --api-nodes that the benchmark starts", o.RelayCount,
+			o.APINodeCount)
 	case o.Cluster.Backend != devcluster.BackendBundled || o.OldBinary != "":
 		return errors.New("--relays excludes --backend postgres and --old-binary")
 	case o.Part.Count > 1 && o.RelayCount != 1 && o.RelayCount != o.Part.Count:
@@ -80,5 +81,14 @@ func (r *runner) startRelays(ctx context.Context) error {
 	}
 	r.relays, r.cleanups = relays.Processes, append(r.cleanups, relays.Close)
 	r.logf("starting %d relays", len(r.relays))
-	return relays.Start(ctx)
+	if err := relays.Start(ctx); err != nil || !r.options.Connection.isRemote() {
+		return err
+	}
+	for index, node := range r.getAPINodes() {
+		node.Command = append(node.Command, "--relay", r.relays[index%len(r.relays)].Address)
+		if err := node.Restart(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }

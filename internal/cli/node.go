@@ -125,7 +125,7 @@ func (app *application) runNode(
 	defer stopAdmin()
 
 	if app.ownsProcess && config.MaxProcs == 0 {
-		go platform.GovernProcs(ctx)
+		go platform.GovernProcs(ctx, platform.MinProcs)
 	}
 	stopRelay, err := app.startEmbeddedRelay(ctx, &config)
 	if err != nil {

@@ -62,7 +62,7 @@ transaction two round trips, and keeps no state. While it cannot serve, the node
 		defer stopAdmin()
 		if app.ownsProcess {
 			platform.SetDefaultNice(*nice)
-			go platform.GovernProcs(command.Context())
+			go platform.GovernProcs(command.Context(), platform.MinRelayProcs)
 		}
 		defer runtime.KeepAlive(make([]byte, nodeBallastBytes))
 		slog.Info("relay is listening", "address", listener.Addr().String(), "version", buildinfo.GetVersion())

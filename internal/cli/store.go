@@ -162,7 +162,7 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 		settings.endpoint.Address = settings.address
 		if app.ownsProcess {
 			// The threads are governed during the shutdown too.
-			go platform.GovernProcs(context.WithoutCancel(command.Context()))
+			go platform.GovernProcs(context.WithoutCancel(command.Context()), platform.MinProcs)
 		}
 		backend, err := openers[*backendName](command.Context(), settings)
 		if err != nil {

@@ -17,7 +17,9 @@ const (
 	usageSampleCount = 50
 	// procsPerBusyCore leaves room for bursts. A process at its limit grows by this factor per sample.
 	procsPerBusyCore = 1.25
-	minProcs         = 3
+	// MinProcs suits a process whose threads also wait for a disk. MinRelayProcs saves a relay an eighth of its CPU.
+	MinProcs      = 3
+	MinRelayProcs = 2
 	// announcedLoadFactor is the growth of CPU usage that AnnounceLoad expects.
 	announcedLoadFactor = 2
 )
@@ -30,7 +32,7 @@ func AnnounceLoad() { wakeup.Notify(loadAnnouncements) }
 
 // procsGovernor chooses GOMAXPROCS from recent CPU usage.
 type procsGovernor struct {
-	maxProcs int
+	minProcs, maxProcs int
 	// usage has the latest samples, in cores.
 	usage []float64
 }
@@ -43,7 +45,7 @@ func (g *procsGovernor) observe(busyCores float64) int {
 		return g.maxProcs
 	}
 	g.usage = slices.Delete(g.usage, 0, 1)
-	return min(max(int(math.Ceil(slices.Max(g.usage)*procsPerBusyCore))+1, minProcs), g.maxProcs)
+	return min(max(int(math.Ceil(slices.Max(g.usage)*procsPerBusyCore))+1, g.minProcs), g.maxProcs)
 }
 
 // observeAnnouncement is observe for an announced load.
@@ -54,12 +56,12 @@ func (g *procsGovernor) observeAnnouncement() int {
 // GovernProcs keeps GOMAXPROCS near the number of cores that this process uses, until ctx ends.
 // Further threads only spin, and on a shared machine they are preempted while they hold work that the
 // others wait for. It does nothing if the environment sets GOMAXPROCS. See journal/shared-machine.md.
-func GovernProcs(ctx context.Context) {
+func GovernProcs(ctx context.Context, minProcs int) {
 	lastCPUTime, isSupported := getCPUTime()
 	if !isSupported || os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	var governor procsGovernor
+	governor := procsGovernor{minProcs: minProcs}
 	// With isDefault, the runtime sets GOMAXPROCS and follows the limit of the cgroup.
 	for lastTime, isDefault := time.Now(), true; ; {
 		if isDefault {
