@@ -73,6 +73,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [Recent writes from the log](recent-writes.md)
 - [Copying a shard while the log runs](shard-copies.md)
 - [The cost of a shard copy](copy-cost.md)
+- [Streams to storage by shard](streams-by-shard.md)
 - [The number of queue partitions](partition-count.md)
 - [Messages that follow the load](message-count.md)
 - [Digests instead of a mesh of reports](report-digests.md)

@@ -64,3 +64,16 @@ higher in each pair, by less than the spread of the runs.
 One run at 60,000 tx/s with 18 relays, together with other changes. The leader sent 65 MB/s, streams to storage included, where `97845f1` had
 110 on other machines. References replaced 83% of the bytes of entries, and the followers fetched 0.3 and 0.6% of the blocks. What it gains in
 latency there was not measured alone.
+
+## The references were mostly unused
+
+With `76f7d6f6` on separate machines at 60,000 tx/s, the leader replaced only 21% of the bytes by references, and four relays sent 18 to 30% of their possible copies. The followers had missed 4% of the blocks. On one machine under overload, the leader sent 1,200 bytes per transaction, which is every entry twice.
+
+Two rules combined. A follower that has been off the CPU for a few milliseconds handles the leader's appends before the blocks that wait in its other sockets, so it missed three in a row of every relay at once. And a late relay is told to skip that follower for 1 s, so it sent only the two or three blocks of one round trip per second, of the 12 to 24 hits that ended its lateness.
+
+| Change | Why not otherwise |
+|---|---|
+| The misses of one tick count once, and a hit of a late relay counts as much as a miss | Counting only a miss that the fetch wins would leave a relay whose link is slower by less than a round trip undetected, and it would delay every commit. Not skipping a follower for lateness would send it each byte twice while its link is the problem. |
+| The leader keeps a reference for 1.5 s instead of 0.1 to 0.2, and an append that waits for the follower's window counts as referenced | The window of 8 MiB is 100 ms at the target's rate, and the slowest follower on separate machines had a p99 sync of 104 ms. Each such sync would have moved it to whole entries for a second. This one was found by reading, and only the simulation of the log shows it. |
+
+With the first change alone, on four cores of a busy machine (6 stores, one relay, 10,000 tx/s, one run each), the leader sent 311 bytes per transaction instead of 1,110. A follower that is further behind, or whose link from the relays has a backlog, still costs the leader the bytes of all entries once. Throttling that would keep the group without a spare voter for longer.

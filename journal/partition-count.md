@@ -26,3 +26,11 @@ The cost of the choice: where one log cannot write `--partition-rate`, the clust
 
 A process with an old topology can enqueue in a closed partition at any time. So the removal names the cursor at which the
 members reported the entries as unneeded, and the commit log refuses whichever comes second: the removal or a batch beyond it.
+
+## The automatic count is gone
+
+On separate machines with `76f7d6f6`, a `seqkv load` through the log opened two partitions. They were still open during the following run at 60,000 tx/s, whose p50 was 41 ms, against 27 ms with one log. And the signal was blind where it mattered: it summed the reports of stores, and the relays of hosts send none, so their load could never open a partition.
+
+So the default is now one log, and from cluster version 6 the leader closes the partitions that an earlier release has opened. Before the finalization it leaves them, because the former request path may need them. Stores still report their enqueued bytes, without which a leader of that release would close partitions in the middle of an upgrade.
+
+The code for several partitions remains. A cluster of version 5 runs it until its finalization, closing and removal are the online migration, and an explicit count is the way out for a workload that one log cannot write.
