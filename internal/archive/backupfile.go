@@ -11,7 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/progress"
 	"github.com/seqkv/seqkv/internal/store"
 )
@@ -74,22 +73,22 @@ func OpenBackupFile(ctx context.Context, input *io.SectionReader, progressOutput
 
 // checkPayload sets f for the frame at offset of input, which has payload.
 func (f *checkedFrame) checkPayload(input io.ReaderAt, offset int64, payload []byte) error {
-	dump, err := decodeChunk(payload, offset)
-	if err != nil {
-		return err
-	}
 	length, hash := len(payload), xxh3.Hash(payload)
-	f.summary.addChunk(dump)
-	f.isLast, f.section = dump.Last, newSection([]*pb.Dump{dump}, func(ctx context.Context) ([]*pb.Dump, error) {
+	f.section = &section{loadChunks: func(ctx context.Context) ([][]byte, error) {
 		payload := make([]byte, length)
 		if _, err := input.ReadAt(payload, offset+frameLengthBytes); err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
 		} else if xxh3.Hash(payload) != hash {
 			return nil, errChangedBackup
 		}
-		dump := &pb.Dump{}
-		return []*pb.Dump{dump}, errors.Join(dump.UnmarshalVTUnsafe(payload), ctx.Err())
-	})
+		return [][]byte{payload}, ctx.Err()
+	}}
+	rest, rowCount, err := f.section.addChunk(payload)
+	if err != nil {
+		return newFrameError(offset, err)
+	}
+	f.summary.addChunk(rest)
+	f.summary.RowCount, f.isLast = rowCount, rest.Last
 	return nil
 }
 
@@ -103,5 +102,5 @@ func (f *BackupFile) Restore(ctx context.Context, log store.Log, target *BulkTar
 		return Restore(ctx, log, io.NewSectionReader(f.input, 0, f.input.Size()), f.Summary, progressOutput)
 	}
 	bulk.setFingerprint(f.Summary)
-	return bulk.run(ctx, log, f.Summary, func(context.Context, func(*pb.Dump) error) error { return nil })
+	return bulk.run(ctx, log, f.Summary, prepareNothing, bulk.emitOutcomes)
 }

@@ -40,25 +40,8 @@ type BulkTarget struct {
 type section struct {
 	partSummary
 	isUnsorted bool
-	load       func(context.Context) ([]*pb.Dump, error)
-}
-
-// newSection describes pages, and does not retain them.
-func newSection(pages []*pb.Dump, load func(context.Context) ([]*pb.Dump, error)) *section {
-	s := &section{load: load}
-	for _, page := range pages {
-		s.HasOutcomes = s.HasOutcomes || len(page.Outcomes) > 0
-		for _, row := range page.Rows {
-			if s.FirstKey == nil {
-				s.FirstKey = bytes.Clone(row.Key)
-			}
-			s.isUnsorted = s.isUnsorted || bytes.Compare(row.Key, s.LastKey) <= 0
-			s.LastKey, s.RowBytes = row.Key, s.RowBytes+int64(len(row.Key)+len(row.Value))
-			s.MaxExpireTime = max(s.MaxExpireTime, row.ExpireTime)
-		}
-	}
-	s.LastKey = bytes.Clone(s.LastKey)
-	return s
+	// loadChunks returns encoded pb.Dump messages.
+	loadChunks func(context.Context) ([][]byte, error)
 }
 
 func (s *section) getRange() txn.Range {
@@ -79,19 +62,21 @@ func readSections(ctx context.Context, sorted []*section, keyRange txn.Range, em
 		if !keyRange.Overlaps(s.getRange()) {
 			break
 		}
-		pages, err := s.load(ctx)
+		visit := emit
+		if !keyRange.Contains(s.FirstKey) || !keyRange.Contains(s.LastKey) {
+			visit = func(row *pb.Row) error {
+				if !keyRange.Contains(row.Key) {
+					return nil
+				}
+				return emit(row)
+			}
+		}
+		chunks, err := s.loadChunks(ctx)
+		for index := 0; index < len(chunks) && err == nil; index++ {
+			err = scanChunk(chunks[index], nil, visit)
+		}
 		if err != nil {
 			return err
-		}
-		isContained := keyRange.Contains(s.FirstKey) && keyRange.Contains(s.LastKey)
-		for _, page := range pages {
-			for _, row := range page.Rows {
-				if !isContained && !keyRange.Contains(row.Key) {
-					continue
-				} else if err := emit(row); err != nil {
-					return err
-				}
-			}
 		}
 	}
 	return nil
@@ -115,8 +100,10 @@ type bulkRestore struct {
 	target *BulkTarget
 	// sorted has those of sections that have rows.
 	sections, sorted []*section
-	// source has the rows of at least keys. layout is the one by which the cluster is divided into shards.
-	source, layout *bulkload.Source
+	// source has the rows of at least keys.
+	source *bulkload.Source
+	// baseBytes is the size of the rows of sections.
+	baseBytes      int64
 	keys           txn.RangeSet
 	maxExpireTime  int64
 	progressOutput io.Writer
@@ -130,34 +117,32 @@ func newBulkRestore(sections []*section, logBytes int64, target *BulkTarget, pro
 	}
 	b := &bulkRestore{target: target, sections: sections, sorted: sortSections(sections), progressOutput: progressOutput}
 	var lastKey []byte
-	byteCount, isSorted := logBytes, true
+	isSorted := true
 	for _, s := range b.sorted {
 		isSorted = isSorted && !s.isUnsorted && bytes.Compare(s.FirstKey, lastKey) > 0
-		lastKey, byteCount, b.maxExpireTime = s.LastKey, byteCount+s.RowBytes, max(b.maxExpireTime, s.MaxExpireTime)
+		lastKey, b.baseBytes, b.maxExpireTime = s.LastKey, b.baseBytes+s.RowBytes, max(b.maxExpireTime, s.MaxExpireTime)
 	}
 	if !isSorted && target.Part.Count > 1 {
 		return nil, errors.New("the rows are not in key order, so they cannot be restored in parts")
-	} else if !isSorted || (byteCount < max(target.MinBytes, 1) && target.Part.Count <= 1) {
+	} else if !isSorted || (b.baseBytes+logBytes < max(target.MinBytes, 1) && target.Part.Count <= 1) {
 		return nil, nil
 	}
 	b.source = newBaseSource(b.sorted)
-	b.layout, b.keys = b.source, b.source.GetPartRanges(target.Part)
+	b.keys = b.source.GetPartRanges(target.Part)
 	return b, nil
 }
 
 // addOverlay applies changes, which has those of b.keys, to the rows.
 func (b *bulkRestore) addOverlay(changes *overlay) error {
 	cells, err := changes.divideCells(b.source.Cells)
-	merged := &bulkload.Source{Cells: cells}
+	merged := &bulkload.Source{Fingerprint: b.source.Fingerprint, Cells: cells}
 	merged.ReadCells = func(ctx context.Context, first, end int, emit func(*pb.Row) error) error {
 		keyRange := merged.GetCellRange(first, end)
 		return changes.mergeRows(keyRange, func(emit func(*pb.Row) error) error {
 			return readSections(ctx, b.sorted, keyRange, emit)
 		}, emit)
 	}
-	if b.source, b.maxExpireTime = merged, max(b.maxExpireTime, changes.maxExpireTime); b.target.Part.Count <= 1 {
-		b.layout = merged
-	}
+	b.source, b.maxExpireTime = merged, max(b.maxExpireTime, changes.maxExpireTime)
 	return err
 }
 
@@ -170,52 +155,67 @@ func (b *bulkRestore) setFingerprint(identity ...any) {
 // emitFunc passes chunks to emit.
 type emitFunc func(ctx context.Context, emit func(*pb.Dump) error) error
 
-// run is runRestore for the first part, and otherwise returns zero. emitLaterOutcomes has those after the sections.
-func (b *bulkRestore) run(ctx context.Context, log store.Log, summary Summary, emitLaterOutcomes emitFunc) (uint64, error) {
-	newStager := func(source *bulkload.Source) *bulkload.Stager {
-		return bulkload.NewStager(b.target.Cluster.GetEndpoint(), b.target.StoreAddresses, source,
-			bulkload.Options{Progress: b.progressOutput, Description: "restore"})
+func (b *bulkRestore) newStager() *bulkload.Stager {
+	return bulkload.NewStager(b.target.Cluster.GetEndpoint(), b.target.StoreAddresses, b.source,
+		bulkload.Options{Progress: b.progressOutput, Description: "restore"})
+}
+
+// run is runRestore for the first part, and otherwise returns zero. prepareRows may call addOverlay. It runs beside
+// emitOutcomes, unless the base is too small to show where the shards should begin.
+func (b *bulkRestore) run(
+	ctx context.Context, log store.Log, summary Summary, prepareRows func(context.Context) error, emitOutcomes emitFunc,
+) (uint64, error) {
+	if b.target.Part.Index > 0 || (b.target.Part.Count <= 1 && b.baseBytes < max(b.target.MinBytes, 1)) {
+		if err := prepareRows(ctx); err != nil {
+			return 0, err
+		}
+		prepareRows = prepareNothing
 	}
-	stager := newStager(b.source)
 	if b.target.Part.Index > 0 {
-		return 0, stager.JoinRestore(ctx, b.target.Cluster, b.keys)
+		return 0, b.newStager().JoinRestore(ctx, b.target.Cluster, b.keys)
 	}
 	return runRestore(ctx, log, summary, func(r *restorer) error {
-		r.maxExpireTime = b.maxExpireTime
 		if err := r.enterBulkPhase(b.source, pb.BulkLoad_PHASE_RESERVED); err != nil {
 			return err
-		} else if err := newStager(b.layout).SpreadRange(ctx); err != nil {
+		} else if err := b.newStager().SpreadRange(ctx); err != nil {
 			return err
 		} else if err := r.enterBulkPhase(b.source, pb.BulkLoad_PHASE_STAGING); err != nil {
 			return err
 		}
 		load := r.state.BulkLoad.CloneVT()
 		group, groupContext := errgroup.WithContext(ctx)
-		group.Go(func() error { return stager.StageRanges(groupContext, load, b.keys, func() error { return nil }) })
+		group.Go(func() error { return emitOutcomes(groupContext, r.addChunk) })
 		group.Go(func() error {
-			if err := b.emitOutcomes(groupContext, r.addChunk); err != nil {
+			if err := prepareRows(groupContext); err != nil {
 				return err
 			}
-			return emitLaterOutcomes(groupContext, r.addChunk)
+			return b.newStager().StageRanges(groupContext, load, b.keys, func() error { return nil })
 		})
 		if err := group.Wait(); err != nil {
 			return err
-		} else if err := stager.WaitForAllParts(ctx, load, b.keys); err != nil {
+		} else if err := b.newStager().WaitForAllParts(ctx, load, b.keys); err != nil {
 			return err
 		}
+		r.maxExpireTime = b.maxExpireTime
 		return r.enterBulkPhase(b.source, pb.BulkLoad_PHASE_ACTIVE)
 	})
 }
 
+func prepareNothing(context.Context) error { return nil }
+
+// emitOutcomes emits those of the sections.
 func (b *bulkRestore) emitOutcomes(ctx context.Context, emit func(*pb.Dump) error) error {
 	sections := slices.DeleteFunc(slices.Clone(b.sections), func(s *section) bool { return !s.HasOutcomes })
 	advance, finish := progress.Start(b.progressOutput, "restore outcomes", int64(len(sections)), "chunks")
 	defer finish()
-	load := func(ctx context.Context, s *section) ([]*pb.Dump, error) { return s.load(ctx) }
-	return visitInOrder(ctx, sections, load, func(_ *section, pages []*pb.Dump) error {
+	load := func(ctx context.Context, s *section) ([][]byte, error) { return s.loadChunks(ctx) }
+	return visitInOrder(ctx, sections, load, func(_ *section, chunks [][]byte) error {
 		advance(1)
-		for _, page := range pages {
-			if err := emit(&pb.Dump{Outcomes: page.Outcomes}); err != nil {
+		for _, chunk := range chunks {
+			var rest pb.Dump
+			if err := scanChunk(chunk, &rest, nil); err != nil {
+				return err
+			} else if err := emit(&pb.Dump{Outcomes: rest.Outcomes}); err != nil {
 				return err
 			}
 		}

@@ -164,16 +164,22 @@ func (d *decoder) readHeader() error {
 	return nil
 }
 
+// checkRow checks a row of the snapshot at version.
+func checkRow(row *pb.Row, version uint64) error {
+	if len(row.Key) == 0 || len(row.Key) > txn.MaxKeyBytes || len(row.Value) > txn.MaxValueBytes || row.Version == 0 ||
+		row.Version > version {
+		return fmt.Errorf("row has a key of %d bytes, a value of %d bytes and version %d in a snapshot at version %d",
+			len(row.Key), len(row.Value), row.Version, version)
+	} else if row.ExpireTime < 0 || row.ExpireTime > txn.MaxExpireTime {
+		return fmt.Errorf("row has expire_time %d, expected 0 to %d", row.ExpireTime, txn.MaxExpireTime)
+	}
+	return nil
+}
+
 func checkChunk(dump *pb.Dump) error {
 	for _, row := range dump.Rows {
-		if len(row.Key) == 0 || len(row.Key) > txn.MaxKeyBytes || len(row.Value) > txn.MaxValueBytes ||
-			row.Version == 0 ||
-			row.Version > dump.Version {
-			return fmt.Errorf(
-				"row has a key of %d bytes, a value of %d bytes and version %d in a snapshot at version %d",
-				len(row.Key), len(row.Value), row.Version, dump.Version)
-		} else if row.ExpireTime < 0 || row.ExpireTime > txn.MaxExpireTime {
-			return fmt.Errorf("row has expire_time %d, expected 0 to %d", row.ExpireTime, txn.MaxExpireTime)
+		if err := checkRow(row, dump.Version); err != nil {
+			return err
 		}
 	}
 	for _, record := range dump.Outcomes {
@@ -184,6 +190,10 @@ func checkChunk(dump *pb.Dump) error {
 	return nil
 }
 
+func newFrameError(offset int64, cause error) error {
+	return fmt.Errorf("%w: frame at byte %d: %s", ErrDamaged, offset, cause.Error())
+}
+
 // decodeChunk returns the checked content of the frame at offset, which aliases payload.
 func decodeChunk(payload []byte, offset int64) (*pb.Dump, error) {
 	dump := &pb.Dump{}
@@ -192,7 +202,7 @@ func decodeChunk(payload []byte, offset int64) (*pb.Dump, error) {
 		err = checkChunk(dump)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: frame at byte %d: %s", ErrDamaged, offset, err.Error())
+		return nil, newFrameError(offset, err)
 	}
 	return dump, nil
 }

@@ -28,6 +28,8 @@ const (
 	maxObjectBytes = 1 << 30
 	// One object for each core is fetched and decoded at a time, within these limits.
 	minPrefetchCount, maxPrefetchCount = 6, 24
+	// expectedExpansion sizes the buffer of an object, which would otherwise be copied for each frame.
+	expectedExpansion = 3
 	// maxReadAttempts limits the reads of an object that fails its checksum. A response without a length
 	// can be truncated without an error.
 	maxReadAttempts = 3
@@ -113,7 +115,7 @@ func decodeObject(data []byte) (label, records []byte, err error) {
 	if !hasPreamble || len(compressed) == 0 {
 		return nil, nil, fmt.Errorf("it starts with %.9q, expected %q and a frame", data, objectPreamble)
 	}
-	content, err := getDecompressor().DecodeAll(compressed, nil)
+	content, err := getDecompressor().DecodeAll(compressed, make([]byte, 0, min(len(compressed)*expectedExpansion, 2*defaultPartBytes)))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -131,6 +133,12 @@ func (r *repository) getRecords(ctx context.Context, name string, visit func(rec
 		return newDamageError(name, fmt.Errorf("it was written as %.200q", label))
 	}
 	return visitRecords(name, records, visit)
+}
+
+// loadRecords returns the records of an object.
+func (r *repository) loadRecords(ctx context.Context, name string) (records [][]byte, err error) {
+	err = r.getRecords(ctx, name, func(record []byte) error { records = append(records, record); return nil })
+	return records, err
 }
 
 // visitRecords is getRecords for the decoded records of the object with name.

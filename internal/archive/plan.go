@@ -111,7 +111,7 @@ func PlanRestoreOfPart(
 func (p *Plan) selectParts() (indexes []int) {
 	hasSummaries := len(p.base.Summaries) == len(p.base.Parts) && p.part.Count > 1
 	for index, name := range p.base.Parts {
-		s := &section{load: func(ctx context.Context) ([]*pb.Dump, error) { return p.loadPart(ctx, name) }}
+		s := &section{loadChunks: func(ctx context.Context) ([][]byte, error) { return retryLoad(p.repository.loadRecords)(ctx, name) }}
 		if p.sections = append(p.sections, s); hasSummaries {
 			s.partSummary = p.base.Summaries[index]
 		}
@@ -127,13 +127,14 @@ func (p *Plan) selectParts() (indexes []int) {
 
 // checkPart reads the part of the base with index.
 func (p *Plan) checkPart(ctx context.Context, index int, point RestorePoint) (*section, error) {
-	pages, err := p.repository.loadPart(ctx, p.base.Parts[index])
-	for _, page := range pages {
-		if err == nil {
-			err = point.checkLaggingTimes(p.base.ExpiryClockLag, page.Outcomes)
-		}
-	}
-	return newSection(pages, p.sections[index].load), err
+	checked := &section{}
+	var timeErr error
+	err := p.repository.getRecords(ctx, p.base.Parts[index], func(record []byte) error {
+		rest, _, err := checked.addChunk(record)
+		timeErr = cmp.Or(timeErr, point.checkLaggingTimes(p.base.ExpiryClockLag, rest.GetOutcomes()))
+		return err
+	})
+	return checked, cmp.Or(err, timeErr)
 }
 
 // verify reads the base and its log up to point. After an error, isRestorable reports whether p.Target, the

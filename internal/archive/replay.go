@@ -50,13 +50,19 @@ func (p *Plan) Restore(ctx context.Context, log store.Log, foldBytes int, progre
 	}
 	changes := &overlay{fileSystem: p.Bulk.TemporaryFiles}
 	defer changes.close()
-	if err := p.foldIntoOverlay(ctx, changes, bulk.keys, foldBytes, progressOutput); err != nil {
-		return 0, err
-	} else if err := bulk.addOverlay(changes); err != nil {
-		return 0, err
+	prepareRows := func(ctx context.Context) error {
+		if err := p.foldIntoOverlay(ctx, changes, bulk.keys, foldBytes, progressOutput); err != nil {
+			return err
+		}
+		return bulk.addOverlay(changes)
 	}
 	bulk.setFingerprint(p.ClusterID, p.base.Directory, p.base.End.Version, p.Target.Sequence, p.Target.Version)
-	return bulk.run(ctx, log, summary, func(ctx context.Context, emit func(*pb.Dump) error) error {
+	return bulk.run(ctx, log, summary, prepareRows, func(ctx context.Context, emit func(*pb.Dump) error) error {
+		if err := bulk.emitOutcomes(ctx, func(dump *pb.Dump) error {
+			return emit(&pb.Dump{Outcomes: p.selectOutcomes(dump.Outcomes, false)})
+		}); err != nil {
+			return err
+		}
 		return p.visitLog(ctx, "restore outcomes of log", progressOutput, func(_, outcomes [][]byte) error {
 			return emit(&pb.Dump{Outcomes: outcomes})
 		})

@@ -6,12 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -19,7 +16,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/admin"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/bundled/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
@@ -30,11 +26,8 @@ import (
 )
 
 const (
-	// DefaultConcurrency is the number of runs in flight. Each takes up to 64 MiB of memory.
+	// DefaultConcurrency is the number of runs in flight.
 	DefaultConcurrency = 16
-	// A chunk has chunkBytes of a table, or chunkDeadlines entries of the expiry index.
-	chunkBytes     = 256 << 10
-	chunkDeadlines = 1024
 	// stallTimeout is the time without progress after which a load fails. It can then be resumed.
 	stallTimeout = 3 * time.Minute
 	// minorityTimeout is the time without progress after which a load leaves the last copies to their repair. A copy is
@@ -201,9 +194,8 @@ func (s *Stager) sendRuns(ctx context.Context, load *pb.BulkLoad, runs []*run) (
 	workers, ctx := errgroup.WithContext(ctx)
 	for range min(s.options.Concurrency, len(runs)) {
 		workers.Go(func() error {
-			var builder engine.RunBuilder
 			for r := range pending {
-				if isTaken, err := s.sendRun(ctx, load, r, &builder); err != nil {
+				if isTaken, err := s.sendRun(ctx, load, r); err != nil {
 					return err
 				} else if isTaken {
 					hasProgress.Store(true)
@@ -220,53 +212,9 @@ func (s *Stager) sendRuns(ctx context.Context, load *pb.BulkLoad, runs []*run) (
 	return hasProgress.Load(), err
 }
 
-// sendRun reports whether any target took r.
-func (s *Stager) sendRun(ctx context.Context, load *pb.BulkLoad, r *run, builder *engine.RunBuilder) (bool, error) {
-	targets := slices.DeleteFunc(r.targets, func(h *holder) bool { return h.getError() != nil })
-	if len(targets) == 0 || ctx.Err() != nil {
-		return false, ctx.Err()
-	}
-	readErr := s.source.readRun(ctx, r, func(row *pb.Row) error {
-		row.Version = cmp.Or(row.Version, load.Version)
-		return builder.AddRow(row)
-	})
-	table, deadlines, err := builder.FinishRun()
-	if err = cmp.Or(readErr, err); err != nil {
-		return false, permanentError{err}
-	}
-	var chunks []*clusterpb.RunChunk
-	for part := range slices.Chunk(table, chunkBytes) {
-		chunks = append(chunks, &clusterpb.RunChunk{Table: part})
-	}
-	for part := range slices.Chunk(deadlines, chunkDeadlines) {
-		chunks = append(chunks, &clusterpb.RunChunk{Deadlines: part})
-	}
-	chunks = append(chunks, &clusterpb.RunChunk{IsLast: true, Checksum: xxh3.Hash(table)})
-	for _, chunk := range []*clusterpb.RunChunk{chunks[0], chunks[len(chunks)-1]} {
-		chunk.LoadNumber, chunk.Range = load.Number, &clusterpb.KeyRange{Start: r.keyRange.Start, End: r.keyRange.End}
-	}
-	var requests []wire.Message
-	for _, chunk := range chunks {
-		requests = append(requests, chunk)
-	}
-	var isTaken atomic.Bool
-	var sends sync.WaitGroup
-	for _, h := range targets {
-		sends.Go(func() {
-			if err := s.callStore(ctx, h.address, transport.TypeRun, requests, nil); err != nil {
-				h.recordError(err)
-			} else {
-				isTaken.Store(true)
-			}
-		})
-	}
-	sends.Wait()
-	return isTaken.Load(), nil
-}
-
-// callStore sends requests to the store at address, and parses its one reply into response, unless that is nil.
+// callStore sends request to the store at address, and parses its one reply into response.
 func (s *Stager) callStore(
-	ctx context.Context, address string, frameType wire.Type, requests []wire.Message, response wire.Unmarshaler,
+	ctx context.Context, address string, frameType wire.Type, request wire.Message, response wire.Unmarshaler,
 ) error {
 	conn, err := transport.Dial(ctx, s.endpoint, address, timing.LinkTimeout)
 	if err != nil {
@@ -274,16 +222,6 @@ func (s *Stager) callStore(
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
-	watchdog := time.AfterFunc(silenceTimeout, conn.Close)
-	defer watchdog.Stop()
-	for _, request := range requests {
-		conn.Send(wire.Frame{Type: frameType}, request)
-		if err := conn.WaitWritable(ctx); err != nil {
-			return err
-		}
-		watchdog.Reset(silenceTimeout)
-	}
-	// A store whose disk hangs keeps sending keepalives.
-	watchdog.Reset(timing.TransferTimeout)
-	return transport.ReceiveReply(conn, response, silenceTimeout)
+	conn.Send(wire.Frame{Type: frameType}, request)
+	return receiveReply(conn, response)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const (
@@ -101,7 +100,7 @@ func (s *Stager) takeSurvey(ctx context.Context, loadNumber uint64, ranges txn.R
 func (s *Stager) queryHolder(ctx context.Context, loadNumber uint64, h *holder) {
 	var report clusterpb.StagingReport
 	request := &clusterpb.StagingRequest{LoadNumber: loadNumber, NeedsCheckpoint: true}
-	if err := s.callStore(ctx, h.address, transport.TypeStaging, []wire.Message{request}, &report); err != nil {
+	if err := s.callStore(ctx, h.address, transport.TypeStaging, request, &report); err != nil {
 		h.recordError(err)
 		return
 	}

@@ -31,7 +31,7 @@ store, from --min-bulk-size on, the players of 'trade' bypass the log as in 'seq
 	workloadName := flags.String("workload", workload.Trade, "workload whose data set to load")
 	flags.IntVar(&options.PlayerCount, "players", workload.GetDefaultPlayerCount(0),
 		"number of players in all parts together")
-	flags.IntVar(&options.Concurrency, "concurrency", bench.DefaultLoadConcurrency, "runs of 56 MB, or transactions of 0.5 MB, in flight")
+	flags.IntVar(&options.Concurrency, "concurrency", bench.DefaultLoadConcurrency, "runs, or transactions of 0.5 MB, in flight")
 	addMinBulkSizeFlag(command, &options.MinBulkBytes)
 	addInterruptFeedsFlag(command, &options.AllowsFeeds)
 	addMachineFlags(flags, &options.Connection, &options.Part)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -231,6 +232,7 @@ func verifyBackup(command *cobra.Command, input io.Reader, path string, isVerify
 		describe(summary)
 		return source, nil
 	}
+	debug.SetGCPercent(bulkGCPercent)
 	backup, err := archive.OpenBackupFile(ctx, io.NewSectionReader(file, offset, byteCount), progressOutput)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

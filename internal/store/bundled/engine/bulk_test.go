@@ -114,11 +114,13 @@ func listRows(rows map[string]string, keyRange txn.Range) (selected []*pb.Row) {
 }
 
 func newRunChunk(t *testing.T, number uint64, keyRange txn.Range, rows []*pb.Row) *clusterpb.RunChunk {
-	var builder RunBuilder
+	var output bytes.Buffer
+	builder := RunBuilder{Output: &output}
 	for _, row := range rows {
 		require.NoError(t, builder.AddRow(row))
 	}
-	table, deadlines, err := builder.FinishRun()
+	deadlines, err := builder.FinishRun()
+	table := output.Bytes()
 	require.NoError(t, err)
 	return &clusterpb.RunChunk{
 		LoadNumber: number, Range: &clusterpb.KeyRange{Start: keyRange.Start, End: keyRange.End},

@@ -1,17 +1,18 @@
 package engine
 
 import (
-	"github.com/cockroachdb/pebble/v2/objstorage"
+	"io"
+
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 )
 
-// RunBuilder encodes the runs of a bulk load in memory, once for all copies. It needs no engine. The zero value is
-// ready for use.
+// RunBuilder encodes one run of a bulk load once for all copies. It needs no engine.
 type RunBuilder struct {
-	table objstorage.MemObj
+	// Output gets the table. It must not retain the arguments of Write.
+	Output io.Writer
 	// writer is nil before the first row of a run.
 	writer             *sstable.Writer
 	deadlines          [][]byte
@@ -22,7 +23,7 @@ type RunBuilder struct {
 func (b *RunBuilder) AddRow(row *pb.Row) error {
 	if b.writer == nil {
 		// These are the options of Pebble's last level.
-		b.writer = sstable.NewWriter(&b.table, sstable.WriterOptions{
+		b.writer = sstable.NewWriter(tableStream{b.Output}, sstable.WriterOptions{
 			TableFormat: sstable.TableFormatPebblev4, BlockSize: blockBytes, Compression: sstable.SnappyCompression,
 			FilterPolicy: getFilterPolicy(firstLargeLevel),
 		})
@@ -35,14 +36,22 @@ func (b *RunBuilder) AddRow(row *pb.Row) error {
 	return b.writer.Set(b.key, b.value)
 }
 
-// FinishRun returns the fields of the run for clusterpb.RunChunk, and starts another. table is valid until the next
-// AddRow.
-func (b *RunBuilder) FinishRun() (table []byte, deadlines [][]byte, err error) {
+// FinishRun completes the table, which is empty if there was no row, and returns clusterpb.RunChunk.Deadlines.
+func (b *RunBuilder) FinishRun() (deadlines [][]byte, err error) {
 	if b.writer != nil {
 		err = b.writer.Close()
 	}
-	table, deadlines = b.table.Data(), b.deadlines
-	b.writer, b.deadlines = nil, nil
-	b.table.Abort()
-	return table, deadlines, err
+	return b.deadlines, err
 }
+
+// tableStream is an objstorage.Writable.
+type tableStream struct{ output io.Writer }
+
+func (s tableStream) Write(data []byte) error {
+	_, err := s.output.Write(data)
+	return err
+}
+
+func (tableStream) Finish() error { return nil }
+
+func (tableStream) Abort() {}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -15,6 +16,8 @@ import (
 
 // minCellBytes of keys and values end a cell at the next table.
 const minCellBytes = 16 << 20
+
+var pageWindows = sync.Pool{New: func() any { return &rowcache.Window{} }}
 
 // WaitForCheckpoint returns once the pages of x can be read.
 func (x *Export) WaitForCheckpoint(ctx context.Context) error { return x.request.wait(ctx) }
@@ -53,11 +56,12 @@ func (x *Export) readPage(space keyspace, keyRange txn.Range) (*pb.Dump, error) 
 	if x.engine.lifetime.Err() != nil {
 		return nil, ErrClosed
 	}
-	var window rowcache.Window
+	window := pageWindows.Get().(*rowcache.Window)
+	defer pageWindows.Put(window)
 	end := rowcache.NormalizeEnd(keyRange.End)
 	reader, err := newStoredReader(x.request.data, space)
 	if err == nil {
-		err = reader.readWindow(&window, keyRange.Start, end, false, maxDumpRows, maxDumpBytes)
+		err = reader.readWindow(window, keyRange.Start, end, false, maxDumpRows, maxDumpBytes)
 		reader.close()
 	}
 	if err != nil {

@@ -40,6 +40,8 @@ var getPageCompressor = sync.OnceValue(func() *zstd.Encoder {
 	return compressor
 })
 
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func encodeSlot(slot uint64) []byte { return binary.BigEndian.AppendUint64(nil, slot) }
 
 // GetSlotRanges returns the slots of extents in the form of clusterpb.PinReport.
@@ -200,7 +202,10 @@ func encodePage(dump *pb.Dump) (*clusterpb.PinnedPage, error) {
 	}
 	dump.ResumeKey = nil
 	dumpBytes := dump.SizeVT()
-	record := slices.Grow(binary.AppendUvarint(nil, uint64(dumpBytes)), dumpBytes)
+	buffer := recordBuffers.Get().(*[]byte)
+	defer recordBuffers.Put(buffer)
+	record := slices.Grow(binary.AppendUvarint((*buffer)[:0], uint64(dumpBytes)), dumpBytes)
+	*buffer = record
 	if _, err := dump.MarshalToSizedBufferVT(record[len(record) : len(record)+dumpBytes]); err != nil {
 		return nil, err
 	}
