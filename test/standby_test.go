@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -28,6 +29,7 @@ import (
 	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/standby"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
@@ -37,7 +39,7 @@ import (
 
 var (
 	switchCount = flag.Int("switch-count", 4, "switches with faults in TestStandbySwitchesWithFaults")
-	switchSeed  = flag.Uint64("switch-seed", 1, "seed of TestStandbySwitchesWithFaults")
+	switchSeed  = flag.Uint64("switch-seed", 1, "seed of the faults of a pair")
 )
 
 // shardedStandby has other shards and another number of stores than the default cluster.
@@ -254,6 +256,11 @@ func TestStandbyFollowsThroughAnotherStore(t *testing.T) {
 	p.requireEqualContent()
 }
 
+type promotionResult struct {
+	LastVersion uint64 `json:"last_version"`
+	BaseVersion uint64 `json:"base_version"`
+}
+
 func TestStandbyPromotionLosesOnlyWhatItReports(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, devcluster.Options{}, devcluster.Options{})
@@ -283,10 +290,7 @@ func TestStandbyPromotionLosesOnlyWhatItReports(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, harness.WaitForCommits(ctx, clients))
 	t.Logf("both nodes commit %s after the start of the command", time.Since(start))
-	var promotion struct {
-		LastVersion uint64 `json:"last_version"`
-		BaseVersion uint64 `json:"base_version"`
-	}
+	var promotion promotionResult
 	require.NoError(t, json.Unmarshal(output, &promotion))
 	require.Equal(t, lost[0].Version-1, promotion.LastVersion)
 	repeated, err := runStandbyCommand(ctx, p.standby, "promote", "--accept-lost-commits")
@@ -375,18 +379,9 @@ func TestStandbyCopiesInSlices(t *testing.T) {
 	p.requireEqualContent()
 }
 
-// The primary keeps no log for its standby, which stops, and continues once the archive has what it lacks.
-func TestStandbyCatchesUpFromTheArchive(t *testing.T) {
-	t.Parallel()
-	directory := createDirectory(t)
-	archivePath, linkPath := filepath.Join(directory, "archive"), filepath.Join(directory, "link")
-	primaryOptions, standbyOptions := singleStore, singleStore
-	primaryOptions.StoreFlags, standbyOptions.StoreFlags = []string{"--feed-retention", "0s"}, []string{"--primary-archive", linkPath}
-	p := startPair(t, primaryOptions, standbyOptions)
-	startArchiver(t, p.primary, archivePath, "1h")
-	waitForArchivedVersion(t, p.primary, archivePath, 0)
-	p.startStandby()
-	p.waitUntilCaughtUp()
+// outrunStandby cuts the link until the primary, which has no feed retention, has truncated the next batch of the standby.
+func (p *clusterPair) outrunStandby() {
+	t := p.t
 	heal := p.cutLink()
 	db, primary := p.openNode("primary", p.primary, node.StandbyOptions{}), p.connect(p.primary)
 	state, err := primary.FetchState(t.Context())
@@ -407,15 +402,161 @@ func TestStandbyCatchesUpFromTheArchive(t *testing.T) {
 		return err
 	}))
 	heal()
+}
+
+// The primary keeps no log for its standby, which stops, and continues once the archive has what it lacks.
+func TestStandbyCatchesUpFromTheArchive(t *testing.T) {
+	t.Parallel()
+	directory := createDirectory(t)
+	archivePath, linkPath := filepath.Join(directory, "archive"), filepath.Join(directory, "link")
+	primaryOptions, standbyOptions := singleStore, singleStore
+	primaryOptions.StoreFlags, standbyOptions.StoreFlags = []string{"--feed-retention", "0s"}, []string{"--primary-archive", linkPath}
+	p := startPair(t, primaryOptions, standbyOptions)
+	startArchiver(t, p.primary, archivePath, "1h")
+	waitForArchivedVersion(t, p.primary, archivePath, 0)
+	p.startStandby()
+	p.waitUntilCaughtUp()
+	p.outrunStandby()
 	for _, cluster := range []*harness.Cluster{p.primary, p.standby} {
 		status := p.waitForStatus(cluster, func(status standby.Status) bool { return status.State == standby.StateStopped })
 		require.Contains(t, status.Failure, "the archive does not continue it either")
 	}
-	_, err = runStandbyCommand(t.Context(), p.standby, "switch")
+	_, err := runStandbyCommand(t.Context(), p.standby, "switch")
 	require.ErrorContains(t, err, "nothing was switched")
 	require.NoError(t, os.Symlink(archivePath, linkPath))
 	p.waitUntilCaughtUp()
 	p.requireEqualContent()
+}
+
+// bypassFeed deletes the key "deleted", and adds rows that the change feed of the primary lacks.
+func (p *clusterPair) bypassFeed(db *seqkv.DB) {
+	t, ctx := p.t, p.t.Context()
+	_, err := db.RunTransaction(ctx, func(tx *seqkv.Txn) error { tx.Delete([]byte("deleted")); return nil })
+	require.NoError(t, err)
+	_, err = p.primary.RunCommand(ctx, "load", "--players", "200", "--min-bulk-size", "1", "--interrupt-feeds",
+		"--stores", p.primary.StoreAddresses[0])
+	require.NoError(t, err)
+}
+
+// Without an archive, an operator has the standby copy again. The primary has deleted and bulk-loaded rows meanwhile.
+func TestStandbyCopiesAgain(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, singleStore, singleStore)
+	ctx, db := t.Context(), p.openNode("primary", p.primary, node.StandbyOptions{})
+	requirePut(t, db, "deleted", "value")
+	p.startStandby()
+	p.waitUntilCaughtUp()
+	again := []string{"start", "--copy-again", "--min-bulk-size", "1", "--from", p.primary.StoreAddresses[0]}
+	_, err := runStandbyCommand(ctx, p.standby, again...)
+	require.ErrorContains(t, err, "this one has not")
+	_, err = runStandbyCommand(ctx, p.primary, "remove")
+	require.NoError(t, err)
+	isStopped := func(status standby.Status) bool { return status.State == standby.StateStopped }
+	p.waitForStatus(p.standby, isStopped)
+	p.bypassFeed(db)
+	p.startStandby()
+	p.waitForStatus(p.standby, func(status standby.Status) bool { return strings.Contains(status.Failure, "a bulk load added rows") })
+	_, err = runStandbyCommand(ctx, p.standby, again...)
+	require.NoError(t, err)
+	p.waitUntilCaughtUp()
+	p.requireEqualContent()
+}
+
+// A standby that is still copying has nothing to lose, so it starts again by itself.
+func TestStandbyRestartsItsCopy(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, singleStore, singleStore)
+	ctx, db := t.Context(), p.openNode("primary", p.primary, node.StandbyOptions{})
+	requirePut(t, db, "deleted", "value")
+	heal := p.primary.Network.AddRule(proxy.Rule{Matches: func(link proxy.Link) bool {
+		return isBetweenRegions(link) && link.Service == store.Service && link.FrameType == store.TypeChanges
+	}})
+	p.startStandby()
+	standbyStores := p.connect(p.standby)
+	require.NoError(t, harness.WaitUntil(ctx, func(ctx context.Context) error {
+		state, err := standbyStores.FetchState(ctx)
+		if err == nil && !state.Replication.Copy.HasAllRows {
+			err = errors.New("the standby lacks rows")
+		}
+		return err
+	}))
+	_, err := runStandbyCommand(ctx, p.standby, "promote", "--accept-lost-commits")
+	require.ErrorContains(t, err, "has not completed its copy")
+	_, err = runStandbyCommand(ctx, p.primary, "remove")
+	require.NoError(t, err)
+	p.bypassFeed(db)
+	heal()
+	p.startStandby()
+	p.waitUntilCaughtUp()
+	p.requireEqualContent()
+}
+
+// The standby is behind when the primary is lost under load. The first command is killed, and so is the standby's leader.
+func TestStandbyPromotionUnderLoadKeepsAPrefix(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, devcluster.Options{}, shardedStandby)
+	p.startStandby()
+	ctx, clients, random := t.Context(), p.addPairedClients(), rand.New(rand.NewPCG(*switchSeed, 1))
+	stop := startCustomWorkload(t, clients, workload.Options{Seed: *switchSeed, OmitsWatches: true, OmitsIDLeads: true})
+	p.waitUntilCaughtUp()
+	heal := p.cutLink()
+	require.NoError(t, harness.WaitForCommits(ctx, clients))
+	killStores(p.primary.Stores...)
+	p.primary.Network.Reset(isBetweenRegions)
+	heal()
+	promote := []string{"promote", "--accept-lost-commits"}
+	// The command waits about 3.7 s for the primary.
+	interrupted, cancel := context.WithTimeout(ctx, 3500*time.Millisecond+time.Duration(random.Int64N(int64(500*time.Millisecond))))
+	defer cancel()
+	leader := p.findLogLeader(p.standby)
+	_, _ = runStandbyCommand(interrupted, p.standby, promote...)
+	leader.Kill()
+	var promotion promotionResult
+	require.NoError(t, harness.WaitUntil(ctx, func(ctx context.Context) error {
+		output, err := runStandbyCommand(ctx, p.standby, promote...)
+		return errors.Join(err, json.Unmarshal(output, &promotion))
+	}))
+	require.NoError(t, harness.WaitForCommits(ctx, clients))
+	p.restartStores(append(p.primary.Stores, leader)...)
+	p.waitForStatus(p.primary, func(status standby.Status) bool { return status.Role == "deposed" })
+	stop()
+	lostCommits, err := runStandbyCommand(ctx, p.primary, "lost-commits")
+	require.NoError(t, err)
+
+	// The history without the expired IDs and the reads of lost versions must be that of one cluster.
+	isLostID, lostCount := map[string]bool{}, 0
+	isLostVersion := func(version uint64) bool { return version > promotion.LastVersion && version < promotion.BaseVersion }
+	for _, operation := range p.recording.Recorder.GetOperations() {
+		if _, isKnown := isLostID[operation.ID]; !isKnown && operation.ID != "" {
+			require.NoError(t, harness.WaitUntil(ctx, func(ctx context.Context) error {
+				query := clients[0].GetOutcome(ctx, operation.ID)
+				isLostID[operation.ID] = strings.Contains(query.ErrorText, txn.ErrIDExpired.Message)
+				if query.Outcome == nil && !isLostID[operation.ID] {
+					return errors.New(query.ErrorText)
+				}
+				return nil
+			}))
+		}
+		if outcome := operation.Outcome; outcome != nil && outcome.Status == history.Committed {
+			require.Equal(t, isLostVersion(outcome.Version), isLostID[operation.ID], "%+v", outcome)
+			if isLostID[operation.ID] && operation.Transaction != nil && len(operation.Transaction.Mutations) > 0 {
+				require.Contains(t, string(lostCommits), operation.ID)
+				lostCount++
+			}
+		}
+	}
+	require.Positive(t, lostCount)
+	callUntilAnswered(t, func(ctx context.Context) history.Operation {
+		return clients[0].ScanPages(ctx, history.Scan{Limit: seqkv.MaxScanRows})
+	})
+	operations := slices.DeleteFunc(p.recording.Recorder.GetOperations(), func(operation history.Operation) bool {
+		return isLostID[operation.ID] || (operation.Snapshot != nil && isLostVersion(operation.Snapshot.Version))
+	})
+	report := history.Check(operations, history.Options{
+		VersionJump: history.VersionJump{From: promotion.LastVersion, To: promotion.BaseVersion},
+	})
+	t.Log(report)
+	require.Zero(t, len(report.Violations))
 }
 
 func TestErasureReachesTheStandby(t *testing.T) {

@@ -14,6 +14,9 @@ import (
 
 // startDevStandby starts the stores of a second cluster, and changes options so that the first one becomes its primary.
 func startDevStandby(ctx context.Context, options *devcluster.Options, output io.Writer) (stop func(), err error) {
+	if options.Backend != devcluster.BackendBundled {
+		return nil, newUsageError("--standby requires --backend %s", devcluster.BackendBundled)
+	}
 	standbyOptions := *options
 	standbyOptions.Directory = filepath.Join(options.Directory, "standby")
 	standbyOptions.NodeCount, standbyOptions.BasePort = 0, 0

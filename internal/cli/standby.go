@@ -136,15 +136,17 @@ themselves, so the command returns at once. The stores of each cluster must reac
 	}
 	addresses := command.Flags().StringSlice("from", nil, "addresses of store processes of the primary (required)")
 	_ = command.MarkFlagRequired("from")
-	minBulkBytes := byteSize(defaultMinStandbyBulkBytes)
-	command.Flags().Var(&minBulkBytes, "min-bulk-size", "size of rows from which the copy bypasses the standby's log")
+	options := standby.StartOptions{MinBulkBytes: defaultMinStandbyBulkBytes}
+	command.Flags().Var((*byteSize)(&options.MinBulkBytes), "min-bulk-size", "size of rows from which the copy bypasses the standby's log")
+	command.Flags().BoolVar(&options.CopiesAgain, "copy-again", false,
+		"replace the state of a standby that has stopped; it cannot be promoted until the copy is complete")
 	return app.setStandbyRun(command, "the standby", func(ctx context.Context, r standbyRun) error {
 		primary, err := standby.Connect(ctx, r.cluster.Client.GetEndpoint(), "", *addresses)
 		if err != nil {
 			return err
 		}
 		defer primary.Client.Close()
-		if err := standby.Start(ctx, r.cluster, primary, int64(minBulkBytes)); err != nil {
+		if err := standby.Start(ctx, r.cluster, primary, options); err != nil {
 			return err
 		}
 		return r.printStatus(ctx)

@@ -106,6 +106,8 @@ const (
 	ReplicationUpdate_ACTION_YIELD ReplicationUpdate_Action = 9
 	// On a primary: records that its predecessor has applied ACTION_YIELD.
 	ReplicationUpdate_ACTION_END_SUCCESSION ReplicationUpdate_Action = 10
+	// On a standby: gives up its state, and copies peer again.
+	ReplicationUpdate_ACTION_REPEAT_COPY ReplicationUpdate_Action = 11
 )
 
 // Enum value maps for ReplicationUpdate_Action.
@@ -122,6 +124,7 @@ var (
 		8:  "ACTION_TAKE_OVER",
 		9:  "ACTION_YIELD",
 		10: "ACTION_END_SUCCESSION",
+		11: "ACTION_REPEAT_COPY",
 	}
 	ReplicationUpdate_Action_value = map[string]int32{
 		"ACTION_READ":           0,
@@ -135,6 +138,7 @@ var (
 		"ACTION_TAKE_OVER":      8,
 		"ACTION_YIELD":          9,
 		"ACTION_END_SUCCESSION": 10,
+		"ACTION_REPEAT_COPY":    11,
 	}
 )
 
@@ -647,7 +651,7 @@ type ReplicationUpdate struct {
 	Succession       *Succession          `protobuf:"bytes,8,opt,name=succession,proto3" json:"succession,omitempty"`
 	// For a cluster that has none.
 	LineageId string `protobuf:"bytes,9,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
-	// ACTION_BEGIN_COPY: that of CopyProgress.
+	// ACTION_BEGIN_COPY and ACTION_REPEAT_COPY: that of CopyProgress.
 	MinBulkBytes  int64 `protobuf:"varint,10,opt,name=min_bulk_bytes,json=minBulkBytes,proto3" json:"min_bulk_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -885,7 +889,7 @@ const file_seqkv_wire_v1_replication_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
 	"\x14predecessor_sequence\x18\x03 \x01(\x04R\x13predecessorSequence\x12-\n" +
 	"\x12successor_sequence\x18\x04 \x01(\x04R\x11successorSequence\x12!\n" +
-	"\fis_promotion\x18\x05 \x01(\bR\visPromotion\"\xb2\x05\n" +
+	"\fis_promotion\x18\x05 \x01(\bR\visPromotion\"\xca\x05\n" +
 	"\x11ReplicationUpdate\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.seqkv.wire.v1.ReplicationUpdate.ActionR\x06action\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
@@ -900,7 +904,7 @@ const file_seqkv_wire_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"lineage_id\x18\t \x01(\tR\tlineageId\x12$\n" +
 	"\x0emin_bulk_bytes\x18\n" +
-	" \x01(\x03R\fminBulkBytes\"\xe4\x01\n" +
+	" \x01(\x03R\fminBulkBytes\"\xfc\x01\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vACTION_READ\x10\x00\x12\x11\n" +
 	"\rACTION_ATTACH\x10\x01\x12\x11\n" +
@@ -913,7 +917,8 @@ const file_seqkv_wire_v1_replication_proto_rawDesc = "" +
 	"\x10ACTION_TAKE_OVER\x10\b\x12\x10\n" +
 	"\fACTION_YIELD\x10\t\x12\x19\n" +
 	"\x15ACTION_END_SUCCESSION\x10\n" +
-	"\"\xdb\x01\n" +
+	"\x12\x16\n" +
+	"\x12ACTION_REPEAT_COPY\x10\v\"\xdb\x01\n" +
 	"\x11ReplicatedChanges\x12\x16\n" +
 	"\x06events\x18\x01 \x01(\fR\x06events\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x01(\fR\boutcomes\x12>\n" +

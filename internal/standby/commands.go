@@ -37,9 +37,17 @@ func (c *Connection) ConnectToPeer(ctx context.Context, state *pb.State) (*Conne
 	return connection, nil
 }
 
+// StartOptions configures Start.
+type StartOptions struct {
+	// MinBulkBytes is the size from which rows bypass the log.
+	MinBulkBytes int64
+	// CopiesAgain makes a standby that has stopped give up its state. It cannot be promoted until it has the new copy.
+	CopiesAgain bool
+}
+
 // Start makes standby, a new cluster, copy and follow primary. The stores of standby do that by themselves afterwards.
-// Rows bypass the log from minBulkBytes on. A repetition changes nothing.
-func Start(ctx context.Context, standby, primary *Connection, minBulkBytes int64) error {
+// A repetition changes nothing.
+func Start(ctx context.Context, standby, primary *Connection, options StartOptions) error {
 	standbyPeer, primaryPeer := standby.describe(), primary.describe()
 	if standbyPeer.ClusterId == primaryPeer.ClusterId {
 		return txn.ErrInvalidArgument.Withf("the standby and the primary are the same cluster, %q", standbyPeer.ClusterId)
@@ -65,6 +73,10 @@ func Start(ctx context.Context, standby, primary *Connection, minBulkBytes int64
 	primaryState, err := primary.FetchState(ctx)
 	if err != nil {
 		return err
+	} else if options.CopiesAgain && !isNew && !state.Restoring && state.Replication.Failure == "" {
+		return txn.ErrInvalidArgument.Withf("--copy-again is for a standby that has stopped, and this one has not")
+	} else if options.CopiesAgain && !isNew && !state.Restoring && max(primaryState.RestoreTime, 1) != max(state.RestoreTime, 1) {
+		return txn.ErrInvalidArgument.Withf("%w", errOtherHistory)
 	} else if err := checkCanAttach(primaryState, standbyPeer.ClusterId); err != nil {
 		return err
 	}
@@ -73,10 +85,15 @@ func Start(ctx context.Context, standby, primary *Connection, minBulkBytes int64
 	if _, err := primary.sendUpdate(ctx, 0, request); err != nil {
 		return err
 	}
-	_, err = standby.sendUpdate(ctx, 0, &pb.ReplicationUpdate{
-		Action: pb.ReplicationUpdate_ACTION_BEGIN_COPY, Term: term, Peer: primaryPeer, LineageId: lineageID, MinBulkBytes: minBulkBytes,
-	})
-	if errors.Is(err, txn.ErrFenced) {
+	begin := &pb.ReplicationUpdate{
+		Action: pb.ReplicationUpdate_ACTION_BEGIN_COPY, Term: term, Peer: primaryPeer, LineageId: lineageID,
+		MinBulkBytes: options.MinBulkBytes,
+	}
+	if options.CopiesAgain && !isNew {
+		begin.Action = pb.ReplicationUpdate_ACTION_REPEAT_COPY
+	}
+	_, err = standby.sendUpdate(ctx, 0, begin)
+	if errors.Is(err, txn.ErrFenced) && primaryState.Replication.GetPeer() == nil {
 		request.Action = pb.ReplicationUpdate_ACTION_DETACH
 		_, detachErr := primary.sendUpdate(ctx, 0, request)
 		return errors.Join(err, detachErr)

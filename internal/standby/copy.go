@@ -3,7 +3,9 @@ package standby
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
+	"log/slog"
 	"slices"
 	"sort"
 	"sync"
@@ -31,8 +33,26 @@ const (
 	maxPageBytes = 512 << 10
 )
 
-// copyPrimary returns nil once the batch that completes the copy has been sent.
+var errOtherHistory = errors.New("the primary has started another history, so the standby must be a new cluster")
+
+// copyPrimary returns nil once the batch that completes the copy has been sent. It starts again if the changes to the rows
+// that it has are gone.
 func (f *follower) copyPrimary(ctx context.Context) error {
+	for {
+		err := f.continueCopy(ctx)
+		if !errors.Is(err, txn.ErrHistoryTruncated) || errors.Is(err, errOtherHistory) {
+			return err
+		}
+		slog.Warn("the copy of the primary starts again", "cause", err)
+		batch := f.writer.newBatch()
+		batch.Replicated.Copy = &pb.CopyProgress{MinBulkBytes: batch.Replicated.Copy.MinBulkBytes}
+		if err := f.writer.sendBatch(ctx, batch, nil); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *follower) continueCopy(ctx context.Context) error {
 	if load := f.writer.state.BulkLoad; store.IsBulkLoadOpen(load) {
 		if err := f.enterBulkPhase(ctx, f.writer.newBatch(), load, pb.BulkLoad_PHASE_ABANDONED); err != nil {
 			return err
@@ -88,18 +108,27 @@ func (f *follower) copySlice(ctx context.Context, sliceBytes, minBytes int64) er
 	return f.enterBulkPhase(ctx, activation, load, pb.BulkLoad_PHASE_ACTIVE)
 }
 
-// advanceToSnapshot moves the standby to the batch of snapshot. Without rows it needs no log for that.
+// advanceToSnapshot moves the standby to the batch of snapshot. The first slice needs no log for that, and deletes the rows
+// of an earlier copy. Its outcomes remain valid.
 func (f *follower) advanceToSnapshot(ctx context.Context, snapshot *clustercopy.Snapshot) error {
-	if len(f.writer.state.Replication.Copy.RowEnd) > 0 {
+	state := f.writer.state
+	hasEarlierCopy, isFirstSlice := state.Replication.Position != nil, len(state.Replication.Copy.RowEnd) == 0
+	// Each history begins with a restore.
+	if hasEarlierCopy && (max(snapshot.RestoreTime, 1) != max(state.RestoreTime, 1) || snapshot.Version < state.Version) {
+		return txn.ErrHistoryTruncated.Withf("%w", errOtherHistory)
+	}
+	if !isFirstSlice {
 		if err := f.applyThrough(ctx, snapshot.Sequence, false); err != nil {
 			return err
 		} else if position := f.getPosition(); position.Sequence != snapshot.Sequence || position.Version != snapshot.Version {
-			return txn.ErrHistoryTruncated.Withf("the primary has version %d at batch %d, and the standby version %d at "+
-				"batch %d; the primary has started another history", snapshot.Version, snapshot.Sequence, position.Version,
-				position.Sequence)
+			return txn.ErrHistoryTruncated.Withf("it has version %d at batch %d, and the standby version %d at batch %d: %w",
+				snapshot.Version, snapshot.Sequence, position.Version, position.Sequence, errOtherHistory)
 		}
 	}
 	batch := f.writer.newBatch()
+	if isFirstSlice && hasEarlierCopy {
+		batch.Restore.Deletions = []*pb.Deletion{{Key: []byte{0}, End: bytes.Repeat([]byte{0xff}, txn.MaxKeyBytes+1)}}
+	}
 	batch.Replicated.Position = &pb.ReplicationPosition{Sequence: snapshot.Sequence, Version: snapshot.Version}
 	batch.LastVersion, batch.Horizon, batch.MaxExpireTime = snapshot.Version, snapshot.Horizon, snapshot.MaxExpireTime
 	batch.Restore.RestoreTime = max(batch.Restore.RestoreTime, snapshot.RestoreTime)

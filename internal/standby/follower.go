@@ -97,7 +97,8 @@ func (f *follower) followChanges(ctx context.Context, position *pb.ReplicationPo
 		if emitErr != nil || !errors.Is(err, txn.ErrHistoryTruncated) {
 			return err
 		} else if f.config.PrimaryArchive == nil {
-			return txn.ErrHistoryTruncated.Withf("%v; give the stores of the standby --primary-archive", err)
+			return txn.ErrHistoryTruncated.Withf("%v; give the stores of the standby --primary-archive, or run "+
+				"'seqkv standby start --copy-again'", err)
 		}
 		before := last
 		archiveErr := archive.ReadLog(ctx, f.config.PrimaryArchive, f.initial.Replication.Peer.ClusterId, last, advance)

@@ -117,6 +117,13 @@ func (c *roleChange) apply() bool {
 		return c.attach()
 	case pb.ReplicationUpdate_ACTION_BEGIN_COPY:
 		return c.beginCopy()
+	case pb.ReplicationUpdate_ACTION_REPEAT_COPY:
+		// A repetition must not discard the state of a standby that follows again.
+		if !c.hasRole(pb.Replication_ROLE_STANDBY) || next.Failure == "" || c.state.Restoring {
+			return c.hasRole(pb.Replication_ROLE_STANDBY) && next.Copy != nil
+		}
+		next.Copy, next.Failure, c.state.Restoring = &pb.CopyProgress{MinBulkBytes: request.MinBulkBytes}, "", true
+		c.raiseEpoch()
 	case pb.ReplicationUpdate_ACTION_TAKE_OVER:
 		return c.takeOver()
 	case pb.ReplicationUpdate_ACTION_YIELD:

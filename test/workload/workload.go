@@ -43,6 +43,8 @@ type Options struct {
 	HasLongSnapshots bool
 	// OmitsWatches opens no change feed, so that the stores keep only the log of an idle feed.
 	OmitsWatches bool
+	// OmitsIDLeads dates no ID ahead. Such an ID can get a second outcome if its first one is lost.
+	OmitsIDLeads bool
 }
 
 // Start runs workers and a watch on each of clients. The returned function stops them and waits for their calls.
@@ -57,6 +59,7 @@ func Start(clients []*Client, options Options) (stop func()) {
 				hasShortTenantValues: options.HasShortTenantValues,
 			},
 			home: clients[index%len(clients)], clients: clients, idempotencyCounter: &idempotencyCounter,
+			omitsIDLeads: options.OmitsIDLeads,
 		}
 		group.Go(func() {
 			for !isStopped.Load() {
@@ -96,6 +99,7 @@ type worker struct {
 	home               *Client
 	clients            []*Client
 	idempotencyCounter *atomic.Int64
+	omitsIDLeads       bool
 	// snapshots and commits are samples of earlier calls, of any age.
 	snapshots []*history.Snapshot
 	commits   []history.Operation
@@ -218,7 +222,7 @@ func (w *worker) submitTransaction(transaction *history.Transaction) {
 		transaction.IdempotencyTTL = w.pickTTL()
 	}
 	var lead time.Duration
-	if w.hasChance(5) {
+	if w.hasChance(5) && !w.omitsIDLeads {
 		lead = time.Duration(w.Int64N(int64(maxIDLead)))
 	}
 	request := history.Operation{ID: w.home.recorder.NewID(lead), Transaction: transaction}
