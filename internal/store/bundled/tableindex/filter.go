@@ -17,18 +17,19 @@ import (
 //   - A key element for each child of a group that has more, such as idempotency keys.
 //   - A large-group element for each group that has more, or that has keys other than children.
 //
-// So a player takes two or three elements however many rows it has, and a false positive only costs a read.
+// So a player takes two or three elements however many rows it has, and a false positive only costs a read. Both
+// elements of a group are in one cache line, which is all that most lookups touch.
 
 const (
 	// filterName is stored in the tables. It covers everything in this file but FilterPolicy.BitsPerElement.
-	filterName        = "seqkv.groups.1"
+	filterName        = "seqkv.groups.2"
 	maxSmallGroupKeys = 32
 	// maxPrefixCount limits the prefixes of one key, from the shortest.
 	maxPrefixCount = 8
 	// An element sets one bit in each word of one line.
 	lineBytes, wordBytes = 64, 8
 
-	smallGroupSeed, largeGroupSeed = 1, 2
+	groupSeed = 1
 )
 
 func isSeparator(character byte) bool { return character == '/' || character == ':' }
@@ -46,16 +47,15 @@ func FindPrefix(start, end []byte) (prefix []byte) {
 
 // query is what a read looks up in each filter.
 type query struct {
-	// A table whose filter has neither of hashes has no key of the read.
-	hashes [2]uint64
 	// prefix is empty if the keys of the read have none in common.
-	prefix []byte
-	isKey  bool
+	prefix             []byte
+	groupHash, keyHash uint64
+	isKey              bool
 }
 
 func newKeyQuery(key []byte) query {
 	prefix := FindPrefix(key, key)
-	return query{hashes: [2]uint64{xxh3.Hash(key), xxh3.HashSeed(prefix, smallGroupSeed)}, prefix: prefix, isKey: true}
+	return query{prefix: prefix, groupHash: xxh3.HashSeed(prefix, groupSeed), keyHash: xxh3.Hash(key), isKey: true}
 }
 
 func newQuery(start, end []byte) query {
@@ -63,40 +63,46 @@ func newQuery(start, end []byte) query {
 		return newKeyQuery(start)
 	}
 	prefix := FindPrefix(start, end)
-	return query{
-		hashes: [2]uint64{xxh3.HashSeed(prefix, largeGroupSeed), xxh3.HashSeed(prefix, smallGroupSeed)}, prefix: prefix,
-	}
+	return query{prefix: prefix, groupHash: xxh3.HashSeed(prefix, groupSeed)}
 }
 
 // filter is a Bloom filter of one or more lines.
 type filter []byte
 
-// findLine returns the line of hash. The high bits of hash select it, and the low 48 its bits.
-func (f filter) findLine(hash uint64) *[lineBytes]byte {
-	// The multiplication makes the line independent of those bits.
-	index, _ := bits.Mul64(hash*0x9e3779b97f4a7c15, uint64(len(f)/lineBytes))
-	return (*[lineBytes]byte)(f[index*lineBytes:])
+type line [lineBytes]byte
+
+// mixHash returns a hash whose bits are independent of the low 48 of hash.
+func mixHash(hash uint64) uint64 { return hash * 0x9e3779b97f4a7c15 }
+
+func getLargeGroupElement(groupHash uint64) uint64 {
+	return mixHash(bits.ReverseBytes64(groupHash)) >> 16
 }
 
-func (f filter) addElement(hash uint64) {
-	line := f.findLine(hash)
-	for offset := 0; offset < lineBytes; offset, hash = offset+wordBytes, hash>>6 {
-		line[offset+int(hash>>3&7)] |= 1 << (hash & 7)
+func (f filter) findLine(hash uint64) *line {
+	index, _ := bits.Mul64(mixHash(hash), uint64(len(f)/lineBytes))
+	return (*line)(f[index*lineBytes:])
+}
+
+// addElement sets the bits that the low 48 of element select.
+func (l *line) addElement(element uint64) {
+	for offset := 0; offset < lineBytes; offset, element = offset+wordBytes, element>>6 {
+		l[offset+int(element>>3&7)] |= 1 << (element & 7)
 	}
 }
 
-func (f filter) mayHaveElement(hash uint64) bool {
-	line := f.findLine(hash)
-	for offset := 0; offset < lineBytes; offset, hash = offset+wordBytes, hash>>6 {
-		if binary.LittleEndian.Uint64(line[offset:])>>(hash&63)&1 == 0 {
-			return false
-		}
+// mayHaveElement has no branch on the content of l, so that the cache misses of several filters overlap.
+func (l *line) mayHaveElement(element uint64) bool {
+	isMatch := uint64(1)
+	for offset := 0; offset < lineBytes; offset, element = offset+wordBytes, element>>6 {
+		isMatch &= binary.LittleEndian.Uint64(l[offset:]) >> (element & 63)
 	}
-	return true
+	return isMatch == 1
 }
 
 func (f filter) mayMatch(q *query) bool {
-	return f.mayHaveElement(q.hashes[0]) || f.mayHaveElement(q.hashes[1])
+	groupLine := f.findLine(q.groupHash)
+	return groupLine.mayHaveElement(q.groupHash) || (groupLine.mayHaveElement(getLargeGroupElement(q.groupHash)) &&
+		(!q.isKey || f.findLine(q.keyHash).mayHaveElement(q.keyHash)))
 }
 
 // FilterPolicy makes Pebble write the filter into each table. A release that does not know its name ignores it.
@@ -131,7 +137,8 @@ type filterWriter struct {
 	lastKey []byte
 	// groups is ordered by prefix length, and starts with the empty prefix.
 	groups []openGroup
-	hashes []uint64
+	// hashes has the key and small-group elements.
+	hashes, largeGroupHashes []uint64
 }
 
 // AddKey gets the keys in ascending order, also those of deletes.
@@ -166,12 +173,12 @@ func (w *filterWriter) AddKey(key []byte) {
 func (w *filterWriter) closeGroups(prefixLength int) {
 	for last := len(w.groups) - 1; last >= 0 && w.groups[last].prefixLength > prefixLength; last-- {
 		group := &w.groups[last]
-		prefix, isLarge := w.lastKey[:group.prefixLength], group.childCount > maxSmallGroupKeys
+		hash, isLarge := xxh3.HashSeed(w.lastKey[:group.prefixLength], groupSeed), group.childCount > maxSmallGroupKeys
 		if group.childCount > 0 && !isLarge {
-			w.hashes = append(w.hashes, xxh3.HashSeed(prefix, smallGroupSeed))
+			w.hashes = append(w.hashes, hash)
 		}
 		if isLarge || group.hasSubgroup {
-			w.hashes = append(w.hashes, xxh3.HashSeed(prefix, largeGroupSeed))
+			w.largeGroupHashes = append(w.largeGroupHashes, hash)
 		}
 		w.groups = w.groups[:last]
 	}
@@ -179,11 +186,14 @@ func (w *filterWriter) closeGroups(prefixLength int) {
 
 func (w *filterWriter) Finish(buffer []byte) []byte {
 	w.closeGroups(-1)
-	start, lineCount := len(buffer), len(w.hashes)*w.policy.BitsPerElement/(8*lineBytes)+1
-	buffer = append(buffer, make([]byte, lineCount*lineBytes)...)
+	elementCount := len(w.hashes) + len(w.largeGroupHashes)
+	f := make(filter, (elementCount*w.policy.BitsPerElement/(8*lineBytes)+1)*lineBytes)
 	for _, hash := range w.hashes {
-		filter(buffer[start:]).addElement(hash)
+		f.findLine(hash).addElement(hash)
 	}
-	w.hashes, w.lastKey, w.groups = w.hashes[:0], w.lastKey[:0], append(w.groups, openGroup{})
-	return buffer
+	for _, hash := range w.largeGroupHashes {
+		f.findLine(hash).addElement(getLargeGroupElement(hash))
+	}
+	*w = filterWriter{policy: w.policy, groups: append(w.groups, openGroup{})}
+	return append(buffer, f...)
 }
