@@ -34,6 +34,7 @@ summary='def ms: if . >= 60000 then "failed" else . * 10 | round / 10 end;
     $name, (select($check != "ok") | $check), "\(.committed_per_second | round)/s",
     if $one then "one client \($one | round)/s" else .related // . | select(.p99_ms > 0) | latency end,
     (.unrelated // empty | "unrelated \(latency)"),
+    (.events[0].trials[0].phases // empty | "stall \(map(.longest_stall_ms) | max | ms) refused \(map(.refused) | add)"),
     (.flood // empty | "job \(.goodput_mb_per_second | ms)MB/s"),
     (.results | del(.committed, .read_only) | to_entries[] | "\(.key) \(.value)")
   ] | join(", ")'

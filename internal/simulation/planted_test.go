@@ -62,6 +62,11 @@ var plantedBugs = []plantedBug{
 		layout: "node-sequencer", faults: "depose-with-late-successor", expected: lostCommit,
 	},
 	{
+		name: "resend-uses-stale-operands", directory: "internal/sequencer/resolver",
+		original: "earlier.value, earlier.asOf,", replacement: "earlier.value, r.window.version,",
+		layout: "node-sequencer", faults: "slow-network", expected: `(?m)^(serializable|snapshot):`,
+	},
+	{
 		name: "prefetch-timeout-aborts", directory: "internal/sequencer/resolver",
 		original: "maxDeferredReads = 256", replacement: "maxDeferredReads = 0",
 		layout: "node-sequencer", faults: "stall-network", expected: `(?m)^justified:`,

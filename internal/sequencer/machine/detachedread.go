@@ -56,8 +56,8 @@ func (m *Machine) getReadWait() time.Duration {
 		return maxReadWait
 	}
 	wait := min(max(m.meanCommitDuration*time.Duration(waitingCount)/time.Duration(readyCount), minReadWait), maxReadWait)
-	if m.meanReadDuration > 2*wait {
-		// The result would rarely arrive in time.
+	if m.meanReadDuration > wait {
+		// The wait would usually end in a deferral anyway.
 		return 0
 	}
 	return wait
