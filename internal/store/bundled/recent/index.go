@@ -2,6 +2,7 @@ package recent
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 	"math/bits"
 	"sync"
@@ -65,6 +66,8 @@ type Index struct {
 	endPosition, endOffset uint64
 	// wrapOffset is the value of endOffset at which data was last written from its start.
 	wrapOffset uint64
+	// hashes is reused by each batch.
+	hashes []byte
 }
 
 // NewIndex returns an index of about capacityBytes that covers no batch, and continues after floor.
@@ -144,20 +147,40 @@ func (x *Index) evictBatch() { x.batches[0], x.batches = nil, x.batches[1:] }
 
 // addChanges returns false if changes do not fit.
 func (x *Index) addChanges(added *indexedBatch, changes *store.Changes) bool {
+	x.hashes = x.hashes[:0]
+	for index := range changes.Writes {
+		x.hashes = binary.LittleEndian.AppendUint32(x.hashes, hashKey(changes.Writes[index].Key))
+	}
+	for _, record := range changes.Outcomes {
+		x.hashes = binary.LittleEndian.AppendUint32(x.hashes, hashID(record[:len(txn.ID{})]))
+	}
+	x.loadBuckets(x.hashes)
+	getHash := func(index int) uint32 { return binary.LittleEndian.Uint32(x.hashes[index*hashBytes:]) }
 	batchStart := x.endPosition
 	for index := range changes.Writes {
-		if write := &changes.Writes[index]; isKeyWrite(write) && !x.addWrite(write, hashKey(write.Key), batchStart) {
+		if write := &changes.Writes[index]; isKeyWrite(write) && !x.addWrite(write, getHash(index), batchStart) {
 			return false
 		}
 	}
 	added.rowCount = x.endPosition - batchStart
-	for _, record := range changes.Outcomes {
+	for index, record := range changes.Outcomes {
 		write := store.Write{Kind: txn.MutationPut, Key: record[:len(txn.ID{})], Value: record}
-		if !x.addWrite(&write, hashID(write.Key), batchStart) {
+		if !x.addWrite(&write, getHash(len(changes.Writes)+index), batchStart) {
 			return false
 		}
 	}
 	return true
+}
+
+// loadBuckets brings the buckets of hashes into the CPU's cache. Its loads do not depend on each other, so their misses
+// overlap. The result only keeps the compiler from removing them.
+//
+//go:noinline
+func (x *Index) loadBuckets(hashes []byte) (sum uint32) {
+	for ; len(hashes) >= hashBytes; hashes = hashes[hashBytes:] {
+		sum += x.getBucket(binary.LittleEndian.Uint32(hashes)).hash
+	}
+	return sum
 }
 
 // addWrite returns false if write does not fit beside the earlier ones of its batch, which start at batchStart.
