@@ -72,12 +72,20 @@ func (s SampleSet) selectRange(keyRange txn.Range) SampleSet {
 }
 
 // partition returns the samples that satisfy isSelected, and the others.
-func (s SampleSet) partition(isSelected func(KeySample) bool) (selected, others SampleSet) {
-	for _, sample := range s {
-		if isSelected(sample) {
-			selected = append(selected, sample)
+func (s SampleSet) partition(isSelected func(*KeySample) bool) (selected, others SampleSet) {
+	selectedCount := 0
+	for index := range s {
+		if isSelected(&s[index]) {
+			selectedCount++
+		}
+	}
+	all := make(SampleSet, len(s))
+	selected, others = all[:0:selectedCount], all[selectedCount:selectedCount]
+	for index := range s {
+		if isSelected(&s[index]) {
+			selected = append(selected, s[index])
 		} else {
-			others = append(others, sample)
+			others = append(others, s[index])
 		}
 	}
 	return selected, others
@@ -112,9 +120,9 @@ func (s SampleSet) getQuantile(quantile float64) []byte {
 func (s SampleSet) MeasureLoad(
 	keyRange txn.Range, seconds, latestSeconds float64,
 ) (usage *clusterpb.ShardUsage, appendKey []byte) {
-	isLatest := func(sample KeySample) bool { return sample.IsLatest }
+	isLatest := func(sample *KeySample) bool { return sample.IsLatest }
 	s = s.selectRange(keyRange)
-	writes, reads := s.partition(func(sample KeySample) bool { return sample.IsWrite })
+	writes, reads := s.partition(func(sample *KeySample) bool { return sample.IsWrite })
 	usage = &clusterpb.ShardUsage{
 		Range:    &clusterpb.KeyRange{Start: keyRange.Start, End: keyRange.End},
 		ReadLoad: uint64(reads.getLoad() / seconds), WriteLoad: uint64(writes.getLoad() / seconds),
