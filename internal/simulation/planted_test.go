@@ -89,6 +89,11 @@ var plantedBugs = []plantedBug{
 		layout: "three", faults: "delay", expected: staleRead,
 	},
 	{
+		name: "forwarded-shard-missed", directory: "internal/store/bundled/feed",
+		original: "appendChanges(p.decoders, ", replacement: "appendChanges(p.decoders[min(1, len(p.decoders)):], ",
+		layout: "forwarding", faults: "delay", expected: wrongRow,
+	},
+	{
 		name: "recent-write-missed", directory: recentDirectory,
 		original: "write.version > version {", replacement: "write.version > version+1 {",
 		layout: "sharded", faults: "delay", expected: wrongRow,
