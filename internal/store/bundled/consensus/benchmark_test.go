@@ -99,3 +99,27 @@ func BenchmarkRestart(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkReplay times a restarted follower until it has applied a log of 256 MiB.
+func BenchmarkReplay(b *testing.B) {
+	const entryBytes, entryCount = 4 << 10, 64 << 10
+	c := startCluster(b, 3, useRealDisk(b, 0))
+	for leader, count := c.waitForLeader(), 0; count < entryCount; count++ {
+		c.waitUntil(func() error {
+			_, _, err := leader.Propose(make([]byte, entryBytes))
+			return err
+		})
+	}
+	last, follower := c.commitEntries(1, 1), c.getFollowers()[0]
+	c.requireEntry(last, c.replicas...)
+	var durations []time.Duration
+	for b.Loop() {
+		c.stopReplica(follower)
+		c.startReplica(follower)
+		start := time.Now()
+		_, _, err := follower.machine.waitForIndex(c.ctx, last.index)
+		require.NoError(b, err)
+		durations = append(durations, time.Since(start))
+	}
+	reportPercentiles(b, durations)
+}

@@ -233,7 +233,10 @@ func (l *Log) loadMessageEntries(k *link, message *logpb.Message) bool {
 func (l *Log) loadAdjacentEntries(k *link, message *logpb.Message) bool {
 	for offset := 0; offset < len(message.Entries); {
 		firstIndex := message.Index + 1 + uint64(offset)
-		stored := l.findAdjacentEntries(firstIndex, message.Entries[offset:])
+		stored := l.findAdjacentEntries(firstIndex, len(message.Entries)-offset, func(next int) (uint64, bool) {
+			entry := message.Entries[offset+next]
+			return entry.Term, isPlaceholder(entry.Data)
+		})
 		var loaded [][]byte
 		if len(stored) > 1 && !l.readWithTimeout(k, func() { loaded = wal.ReadEntries(firstIndex, stored) }) {
 			return false
@@ -246,13 +249,17 @@ func (l *Log) loadAdjacentEntries(k *link, message *logpb.Message) bool {
 	return true
 }
 
-// findAdjacentEntries describes the leading placeholders of entries, which start at firstIndex, that are adjacent on disk.
-func (l *Log) findAdjacentEntries(firstIndex uint64, entries []*logpb.Entry) (stored []wal.StoredEntry) {
-	for offset, entry := range entries {
-		if !isPlaceholder(entry.Data) {
+// findAdjacentEntries describes up to maxCount entries from firstIndex that are needed and adjacent on disk. getEntry
+// takes an offset from firstIndex.
+func (l *Log) findAdjacentEntries(
+	firstIndex uint64, maxCount int, getEntry func(offset int) (term uint64, isNeeded bool),
+) (stored []wal.StoredEntry) {
+	for offset := range maxCount {
+		term, isNeeded := getEntry(offset)
+		if !isNeeded {
 			break
 		}
-		found, isPresent := l.findSlot(position{term: entry.Term, index: firstIndex + uint64(offset)})
+		found, isPresent := l.findSlot(position{term: term, index: firstIndex + uint64(offset)})
 		if !isPresent || found.entry != nil ||
 			(offset > 0 && !stored[offset-1].Location.IsFollowedBy(found.location, stored[offset-1].Size)) {
 			break
