@@ -19,6 +19,9 @@ const (
 	maxDetachedReads  = 1024
 	maxDetachedBytes  = 32 << 20
 	maxWaitingEntries = 4096
+	// usualOutcomeBytes is what an outstanding read of outcomes counts for, unless a recent one has had more. After a
+	// failover most batches have one, and their limit of store.MaxOutcomeBytes would allow only four.
+	usualOutcomeBytes = 256 << 10
 )
 
 // DetachedRead is the reads of a batch that was resolved without them.
@@ -54,6 +57,8 @@ type detachedReads struct {
 	// unreleased has the reads whose entries have no verdict yet, and released, oldest first, those that await resends.
 	unreleased, released []*DetachedRead
 	size, entryCount     int
+	// hasLargeOutcomes says that a read has exceeded usualOutcomeBytes since unreleased was last empty.
+	hasLargeOutcomes bool
 }
 
 // isWaiting reports whether it, an entry of b, cannot be decided before the reads of b finish.
@@ -70,17 +75,21 @@ func (b *Batch) awaitsOutcome(it *item) bool {
 	return !it.isNew && b.needsOutcomeRead() && containsID(b.unknownIDs, it)
 }
 
-// CountWaiting returns the number of entries of b that wait for its requests, and that of the others. The latter leaves
-// out the resends after a DetachedRead, so that deferrals do not cause further ones.
+// CountWaiting returns the number of entries of b that wait for its requests, and that of the others. The resends
+// after a DetachedRead count as one together, so that many deferrals do not cause further ones.
 func (r *Resolver) CountWaiting(b *Batch) (waitingCount, readyCount int) {
+	resendCount := 0
 	for _, it := range b.items {
-		if b.requests != nil && r.isWaiting(b, it) {
+		switch {
+		case b.requests != nil && r.isWaiting(b, it):
 			waitingCount++
-		} else if it.firstEnqueueTime == 0 {
+		case it.firstEnqueueTime != 0:
+			resendCount++
+		default:
 			readyCount++
 		}
 	}
-	return waitingCount, readyCount
+	return waitingCount, readyCount + min(resendCount, 1)
 }
 
 // Detach lets the oldest prepared batch, b, be resolved without its missing reads. Resolve must follow directly. The
@@ -132,12 +141,18 @@ func newDetachedRead(b *Batch) *DetachedRead {
 
 // updateSize charges read for its memory and for the results of its outstanding requests.
 func (q *detachedReads) updateSize(read *DetachedRead) {
-	size := read.operandBytes + read.batch.scriptValues.readBytes
+	size := 0
 	for _, record := range read.batch.earlierOutcomes {
 		size += len(record)
 	}
+	q.hasLargeOutcomes = q.hasLargeOutcomes || size > usualOutcomeBytes
+	size += read.operandBytes + read.batch.scriptValues.readBytes
 	for _, request := range read.batch.requests {
-		size += int(request.MaxBytes)
+		if len(request.OutcomeIds) > 0 && !q.hasLargeOutcomes {
+			size += usualOutcomeBytes
+		} else {
+			size += int(request.MaxBytes)
+		}
 	}
 	q.size, read.size = q.size+size-read.size, size
 }
@@ -233,6 +248,7 @@ func (r *Resolver) TakeDetachedVerdicts() (verdicts []store.Verdict) {
 		verdicts = r.releaseEntries(verdicts, read)
 		return true
 	})
+	q.hasLargeOutcomes = q.hasLargeOutcomes && len(q.unreleased) > 0
 	for len(q.released) > 0 && (q.released[0].unattachedCount == 0 || r.clusterTime > q.released[0].expireTime) {
 		q.dropOperands(q.released[0])
 		q.released[0], q.released = nil, q.released[1:]
