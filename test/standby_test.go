@@ -30,7 +30,9 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/standby"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/test/faultfs"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
 	"github.com/seqkv/seqkv/test/proxy"
@@ -242,6 +244,37 @@ func TestStandbyCompletesAnAbandonedSwitch(t *testing.T) {
 	p.primary, p.standby = p.standby, p.primary
 	p.waitUntilCaughtUp()
 	p.requireEqualContent()
+}
+
+// The standby's clock is ahead by more than the TTL of a key.
+func TestStandbyWithAnotherClockExpiresNoKeyEarly(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, singleStore, singleStore)
+	setOffset := func(offset time.Duration) {
+		require.NoError(t, p.standby.UpdateSettings(p.standby.Stores[0], func(settings *faultfs.Settings) { settings.ClockOffset = offset }))
+		require.NoError(t, p.standby.Stores[0].Restart(t.Context()))
+	}
+	setOffset(25 * time.Second)
+	p.startStandby()
+	db := p.addPairedClients()[0].DB
+	const ttl = 4 * time.Second
+	start := time.Now()
+	_, err := db.RunTransaction(t.Context(), func(tx *seqkv.Txn) error { tx.Put([]byte("key"), nil, seqkv.WithTTL(ttl)); return nil })
+	require.NoError(t, err)
+	p.switchRoles()
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		item, err := readItem(ctx, db, "key")
+		if item.Exists {
+			return errors.New("the key has not expired")
+		}
+		return err
+	}))
+	require.GreaterOrEqual(t, time.Since(start), ttl-clustertime.MaxError)
+
+	setOffset(time.Hour)
+	p.waitUntilCaughtUp()
+	_, err = runStandbyCommand(t.Context(), p.standby, "switch")
+	require.ErrorContains(t, err, "nothing was switched: the standby's cluster time")
 }
 
 // Only the leader of the standby's log has lost the primary.

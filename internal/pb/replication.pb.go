@@ -428,7 +428,9 @@ type ReplicationPosition struct {
 	// The last version that is applied, which may be inside the next batch.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The primary's cluster time at that batch.
-	Time          int64 `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Time int64 `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	// The standby's cluster time minus the primary's, when it applied that batch.
+	ClockLead     int64 `protobuf:"varint,4,opt,name=clock_lead,json=clockLead,proto3" json:"clock_lead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +482,13 @@ func (x *ReplicationPosition) GetVersion() uint64 {
 func (x *ReplicationPosition) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *ReplicationPosition) GetClockLead() int64 {
+	if x != nil {
+		return x.ClockLead
 	}
 	return 0
 }
@@ -871,11 +880,13 @@ const file_seqkv_wire_v1_replication_proto_rawDesc = "" +
 	"\vPeerCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\"_\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"~\n" +
 	"\x13ReplicationPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"\x90\x01\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x1d\n" +
+	"\n" +
+	"clock_lead\x18\x04 \x01(\x03R\tclockLead\"\x90\x01\n" +
 	"\fCopyProgress\x12\x17\n" +
 	"\arow_end\x18\x01 \x01(\fR\x06rowEnd\x12 \n" +
 	"\fhas_all_rows\x18\x02 \x01(\bR\n" +

@@ -96,6 +96,7 @@ func (m *ReplicationPosition) CloneVT() *ReplicationPosition {
 	r.Sequence = m.Sequence
 	r.Version = m.Version
 	r.Time = m.Time
+	r.ClockLead = m.ClockLead
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -326,6 +327,9 @@ func (this *ReplicationPosition) EqualVT(that *ReplicationPosition) bool {
 		return false
 	}
 	if this.Time != that.Time {
+		return false
+	}
+	if this.ClockLead != that.ClockLead {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -722,6 +726,11 @@ func (m *ReplicationPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockLead != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockLead))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Time != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Time))
@@ -1158,6 +1167,9 @@ func (m *ReplicationPosition) SizeVT() (n int) {
 	}
 	if m.Time != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Time))
+	}
+	if m.ClockLead != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockLead))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1964,6 +1976,25 @@ func (m *ReplicationPosition) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Time |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockLead", wireType)
+			}
+			m.ClockLead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockLead |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3535,6 +3566,25 @@ func (m *ReplicationPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Time |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockLead", wireType)
+			}
+			m.ClockLead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockLead |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -17,12 +17,8 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-const (
-	// maxSwitchLag is the time within which a standby must apply a batch of the primary before that is fenced.
-	maxSwitchLag = timing.AttemptTimeout
-	// maxClockOffset limits the step of cluster time in a switch. Commit times and the dates of IDs take that step.
-	maxClockOffset = 30 * time.Second
-)
+// maxSwitchLag is the time within which a standby must apply a batch of the primary before that is fenced.
+const maxSwitchLag = timing.AttemptTimeout
 
 // ConnectToPeer connects to the other cluster in state, which is that of c.
 func (c *Connection) ConnectToPeer(ctx context.Context, state *pb.State) (*Connection, error) {
@@ -151,9 +147,9 @@ func Switch(ctx context.Context, standby *Connection) error {
 	if !store.IsPrimary(state) {
 		// After the fence, only the switch restores service.
 		offset := time.Duration(standby.Client.Now()-peer.Client.Now()) * time.Microsecond
-		if offset.Abs() > maxClockOffset && store.IsPrimary(peer.Client.GetView().State) {
+		if offset.Abs() > store.MaxClockLead && store.IsPrimary(peer.Client.GetView().State) {
 			return txn.ErrIncompatible.Withf("nothing was switched: the standby's cluster time minus the primary's is %s, "+
-				"limit is %s either way; see 'seqkv status' of both", offset.Round(time.Second), maxClockOffset)
+				"limit is %s either way; see 'seqkv status' of both", offset.Round(time.Second), store.MaxClockLead)
 		}
 		if state, err = handOver(ctx, standby.Cluster, peer.Cluster, state.Replication.Term); err != nil {
 			return err
@@ -335,7 +331,13 @@ func commitPromotion(ctx context.Context, cluster Cluster, state *pb.State) erro
 	if err != nil {
 		return err
 	}
-	batch := store.NewRestartBatch(state, state.Version, state.Replication.Position.GetTime(), cluster.log.Now())
+	// The lost IDs are dated by the other cluster, whose clock may be ahead.
+	now, position := cluster.log.Now(), state.Replication.Position
+	peerTime := now - position.GetClockLead()
+	if state.Replication.Role == pb.Replication_ROLE_FENCED {
+		peerTime = now + position.GetClockLead()
+	}
+	batch := store.NewRestartBatch(state, state.Version, 0, max(now, peerTime, position.GetTime()))
 	batch.Replicated = &pb.ReplicatedChanges{IsPromotion: true}
 	result := make(chan error, 1)
 	cluster.log.Commit(batch, func(err error) { result <- err })

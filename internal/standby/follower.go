@@ -151,7 +151,8 @@ func (f *follower) applyChanges(ctx context.Context, changes *pb.ChangeBatch, en
 		replicated.Position, batch.LastVersion = part.position, part.position.Version
 		batch.Horizon, batch.MaxIdTime = changes.Horizon, changes.MaxIdTime
 		batch.ExpiredThrough, batch.MaxExpireTime = changes.ExpiredThrough, changes.MaxExpireTime
-		setBatchTimes(batch, changes, f.local.log.Now()-f.getPrimaryTime())
+		part.position.ClockLead = f.local.log.Now() - f.getPrimaryTime()
+		setBatchTimes(batch, changes, part.position.ClockLead)
 		decisionTime := changes.Time
 		observeDelay := func() { getDelayHistogram().Observe(float64(f.getPrimaryTime()-decisionTime) / 1e6) }
 		if err := f.writer.sendBatch(ctx, batch, observeDelay); err != nil {

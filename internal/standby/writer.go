@@ -2,9 +2,11 @@ package standby
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -17,9 +19,6 @@ const (
 	// windowBytes limits the batches in flight, each of which counts as at least minBatchCost.
 	windowBytes  = 16 << 20
 	minBatchCost = windowBytes / 256
-	// storageLeadBytes is the interval at which the writer waits for storage to apply the previous interval. A standby
-	// whose log is far ahead of its storage could not serve soon after a promotion.
-	storageLeadBytes = 64 << 20
 )
 
 // writer commits the batches of one follower. Only getCommitted, fail and skipEntries are safe for concurrent use.
@@ -29,10 +28,8 @@ type writer struct {
 	state  *pb.State
 	window *semaphore.Weighted
 	// fail ends the follower.
-	fail func(error)
-	// unappliedBytes have been sent since the batch markedSequence.
-	unappliedBytes int64
-	markedSequence uint64
+	fail       func(error)
+	refusalLog rate.Sometimes
 
 	mutex     sync.Mutex
 	committed commitPoint
@@ -49,7 +46,8 @@ type commitPoint struct {
 func newWriter(log store.Log, state *pb.State) *writer {
 	return &writer{
 		log: log, state: state.CloneVT(), window: semaphore.NewWeighted(windowBytes), queueEnds: map[uint32]*pb.Span{},
-		committed: commitPoint{sequence: state.Sequence, replication: state.Replication},
+		committed:  commitPoint{sequence: state.Sequence, replication: state.Replication},
+		refusalLog: rate.Sometimes{Interval: timing.LogInterval},
 	}
 }
 
@@ -79,9 +77,10 @@ func (w *writer) sendBatch(ctx context.Context, batch *pb.Batch, onCommit func()
 	if batch.Restore == nil {
 		w.addSkippedSpans(batch)
 	}
-	size := int64(batch.SizeVT())
-	cost := min(max(size, minBatchCost), windowBytes)
-	if err := w.window.Acquire(ctx, cost); err != nil {
+	cost := min(max(int64(batch.SizeVT()), minBatchCost), windowBytes)
+	if err := w.waitForStorage(ctx); err != nil {
+		return err
+	} else if err := w.window.Acquire(ctx, cost); err != nil {
 		return context.Cause(ctx)
 	} else if _, err := store.ApplyBatch(w.state, batch); err != nil {
 		return err
@@ -103,10 +102,6 @@ func (w *writer) sendBatch(ctx context.Context, batch *pb.Batch, onCommit func()
 		}
 		w.window.Release(cost)
 	})
-	if w.unappliedBytes += size; w.unappliedBytes >= storageLeadBytes {
-		w.waitForStorage(ctx, w.markedSequence)
-		w.unappliedBytes, w.markedSequence = 0, batch.Sequence
-	}
 	return nil
 }
 
@@ -119,17 +114,21 @@ func (w *writer) waitForBatches(ctx context.Context) error {
 	return nil
 }
 
-// waitForStorage waits until a copy of each shard has applied sequence, which is what a scan of the expiry index does.
-// The wait is limited, because commits that only the log has are safe too.
-func (w *writer) waitForStorage(ctx context.Context, sequence uint64) {
-	ctx, cancel := context.WithTimeout(ctx, timing.RequestTimeout)
-	defer cancel()
-	scan := &pb.ExpiryScan{Start: store.AppendExpiryEntry(nil, 0, nil), End: store.AppendExpiryEntry(nil, 1, nil), Limit: 1}
-	for w.log.Read(ctx, []*pb.ReadRequest{{MinSequence: &sequence, ExpiryScan: scan}})[0].Error != nil {
-		if !wakeup.Sleep(ctx, timing.SlowPollInterval) {
-			return
+// waitForStorage waits while the standby would refuse transactions. Batches pass no admission, so they could fill its disks,
+// or take its log so far ahead of its storage that it could not serve soon after a promotion.
+func (w *writer) waitForStorage(ctx context.Context) error {
+	backend, hasAdmission := w.log.(interface{ CheckAcceptsWrites() error })
+	for hasAdmission {
+		refusal := backend.CheckAcceptsWrites()
+		if refusal == nil {
+			break
+		}
+		w.refusalLog.Do(func() { slog.Warn("the standby waits for its stores", "cause", refusal) })
+		if !wakeup.Sleep(ctx, timing.TickInterval) {
+			return context.Cause(ctx)
 		}
 	}
+	return nil
 }
 
 // skipEntries makes later batches consume the entries of partition from start on, until ctx ends. They were queued

@@ -222,7 +222,9 @@ func (c *roleChange) takeOver() bool {
 	}
 	c.next = &pb.Replication{
 		Term: next.Term + 1, Peer: next.Peer,
-		Position: &pb.ReplicationPosition{Sequence: c.state.Sequence, Version: c.state.Version, Time: next.Position.GetTime()},
+		Position: &pb.ReplicationPosition{
+			Sequence: c.state.Sequence, Version: c.state.Version, Time: next.Position.GetTime() + next.Position.GetClockLead(),
+		},
 		Succession: &pb.Succession{
 			Predecessor: next.Peer, Version: c.state.Version, PredecessorSequence: end.GetSequence(),
 			SuccessorSequence: c.state.Sequence,

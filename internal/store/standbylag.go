@@ -10,9 +10,16 @@ import (
 // MaxStandbyLag is the lag above which a standby is behind. It exceeds txn.ProgressInterval plus a failover.
 const MaxStandbyLag = 5 * time.Second
 
-// GetStandbyLag returns the age at now of the last batch that the standby of replication is known to have.
+// MaxClockLead limits the step of cluster time in a switch. Commit times and the dates of IDs take that step.
+const MaxClockLead = 30 * time.Second
+
+// GetStandbyLag returns the age of the last batch that the standby is known to have, at the time now of the cluster with
+// replication.
 func GetStandbyLag(replication *pb.Replication, now int64) (lag time.Duration, isKnown bool) {
 	batchTime := replication.GetPosition().GetTime()
+	if replication.GetRole() == pb.Replication_ROLE_STANDBY {
+		now -= replication.Position.GetClockLead()
+	}
 	return time.Duration(max(now-batchTime, 0)) * time.Microsecond, batchTime != 0 && replication.GetPeer() != nil
 }
 
@@ -27,6 +34,10 @@ func ListReplicationWarnings(state *pb.State, now int64) (warnings []string) {
 		warnings = append(warnings, "the standby cluster is still copying, and cannot take over")
 	case isKnown && lag > MaxStandbyLag:
 		warnings = append(warnings, fmt.Sprintf("the standby cluster is %s behind", lag.Round(time.Second)))
+	}
+	if lead := time.Duration(replication.GetPosition().GetClockLead()) * time.Microsecond; lead.Abs() > MaxClockLead {
+		warnings = append(warnings, fmt.Sprintf("the standby's cluster time minus the primary's is %s, so a switch is refused, "+
+			"and a promotion waits until the standby's time has passed the primary's", lead.Round(time.Second)))
 	}
 	if succession := replication.GetSuccession(); succession.GetIsPromotion() && IsPrimary(state) {
 		warnings = append(warnings, fmt.Sprintf("the former primary %q is not fenced yet, and may take commits; if it is "+

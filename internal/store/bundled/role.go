@@ -5,3 +5,6 @@ func (b *Backend) GetRoleGeneration() uint64 { return b.barrier.GetRoleGeneratio
 
 // GetRoleGeneration is that of Backend.
 func (b *RelayBackend) GetRoleGeneration() uint64 { return b.barrier.GetRoleGeneration() }
+
+// CheckAcceptsWrites returns the reason why the stores should get no further writes now, such as a full disk or a lag.
+func (b *Backend) CheckAcceptsWrites() error { return b.enqueuer.GetAdmission().GetStorageRefusal() }

@@ -8,3 +8,11 @@ func (r *Replica) GetRoleGeneration() uint64 {
 	defer r.mutex.Unlock()
 	return store.GetRoleGeneration(r.state)
 }
+
+// GetStorageRefusal returns TransactionRefusal as it would be with an empty queue.
+func (a *Admission) GetStorageRefusal() error {
+	if a.storePart == nil {
+		return nil
+	}
+	return a.storePart.TransactionRefusal
+}

@@ -1,0 +1,67 @@
+package standby
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
+)
+
+// queuedLog has entryCount entries in partition 0, and commits each valid batch at once.
+type queuedLog struct {
+	store.Log
+	state      *pb.State
+	entryCount int
+	isFull     atomic.Bool
+}
+
+func (*queuedLog) Now() int64 { return 1 }
+
+func (l *queuedLog) CheckAcceptsWrites() error {
+	if l.isFull.Load() {
+		return txn.ErrDiskFull
+	}
+	return nil
+}
+
+func (l *queuedLog) Commit(batch *pb.Batch, done func(error)) {
+	err := store.ValidateBatch(batch)
+	if err == nil {
+		_, err = store.ApplyBatch(l.state, batch)
+	}
+	done(err)
+}
+
+func (l *queuedLog) Drain(ctx context.Context, request *pb.DrainRequest, emit func(*pb.Chunk) error) error {
+	_ = emit(&pb.Chunk{Start: request.Start, Entries: make([][]byte, l.entryCount)})
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestWriterWaitsForSpaceAndSkipsQueuedEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state := &pb.State{Replication: &pb.Replication{Role: pb.Replication_ROLE_STANDBY}}
+		log := &queuedLog{state: state, entryCount: store.MaxChunkEntries + 5}
+		w := newWriter(log, state)
+		w.fail = func(err error) { t.Error(err) }
+		go w.skipEntries(t.Context(), 0, 0)
+		synctest.Wait()
+		log.isFull.Store(true)
+		time.AfterFunc(time.Minute, func() { log.isFull.Store(false) })
+		start := time.Now()
+		for range 3 {
+			require.NoError(t, w.sendBatch(t.Context(), w.newBatch(), nil))
+		}
+		require.GreaterOrEqual(t, time.Since(start), time.Minute)
+		require.NoError(t, w.waitForBatches(t.Context()))
+		require.Equal(t, []uint64{uint64(log.entryCount)}, state.Cursors)
+		require.EqualValues(t, 3, w.getCommitted().sequence)
+	})
+}
