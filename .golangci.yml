@@ -87,28 +87,34 @@ linters:
             - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/rowcache
-        below-engine:
+        below-tableindex:
           list-mode: lax
           files:
             - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache}/**"
+          deny:
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/tableindex
+        below-engine:
+          list-mode: lax
+          files:
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache,tableindex}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/engine
         below-shard:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache,engine}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache,tableindex,engine}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/shard
         below-router:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache,engine,shard}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache,tableindex,engine,shard}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/router
         below-admin:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache,engine,shard,router}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache,tableindex,engine,shard,router}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/admin
   exclusions:

@@ -46,7 +46,7 @@ var (
 	dirtyGauge      = newGauge("dirty_bytes", "Estimated size of the rows that the next checkpoint will write.")
 	warmingGauge    = newGauge("cache_warming", "1 while rows are being loaded after a restart.")
 	diskGauge       = newGauge("disk_bytes", "Disk space used by Pebble.")
-	sublevelsGauge  = newGauge("level0_sublevels", "Overlapping runs in Pebble's level 0.")
+	sublevelsGauge  = newGauge("level0_sublevels", "Overlapping runs in Pebble's level 0, less up to 12 in a large store.")
 	tableIndexGauge = newGauge("table_index_bytes", "Memory used by the filters and block indexes of tables.")
 	debtGauge       = newGauge(
 		"compaction_debt_bytes",
@@ -89,7 +89,7 @@ func (e *Engine) watchDatabase() {
 		tableIndexGauge.Set(float64(e.tables.GetUsedBytes()))
 		sample := e.db.Metrics()
 		e.sublevelCount.Store(e.discountSublevels(sample.Levels[0].Sublevels))
-		sublevelsGauge.Set(float64(sample.Levels[0].Sublevels))
+		sublevelsGauge.Set(float64(max(e.sublevelCount.Load(), 0)))
 		diskGauge.Set(float64(sample.DiskSpaceUsage()))
 		debtGauge.Set(float64(sample.Compact.EstimatedDebt))
 		wakeup.Notify(e.compactionSignal)
