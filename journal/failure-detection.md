@@ -35,7 +35,7 @@ outlasted the timeouts of 400 and 800 ms.
 
 A paused or cut-off leader is replaced after 400 ms instead of 130 or 260 ms, and one that cannot receive after 800 ms
 instead of 520 ms. A killed leader is still detected when its connections close, which takes 200 to 480 ms for a store
-with 4 GB. The stalls in [restarts.md](restarts.md) were measured with the shorter timeouts.
+with 4 GB, and [far less with huge pages](restarts.md#a-killed-store-closes-its-sockets-late). The stalls in [restarts.md](restarts.md) were measured with the shorter timeouts.
 
 ## Open: stalls of over 2 s
 

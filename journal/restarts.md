@@ -291,3 +291,43 @@ was 70 ms before the faults, so that run does not show whether p99 returns to 1.
 
 The first run ended without a report or a check in its fourth trial. The node's wait for the return of the lease doubled with each trial, and exceeded
 the 2 minutes that the benchmark waits. In four trials of `busy-sequencer`, a transaction took 2.7 to 3.6 s after the move. Its node was not recorded.
+
+## A killed store closes its sockets late
+
+The kernel frees a killed process's memory before it closes the files. At 400 nodes and 60,000 tx/s the followers noticed a kill after 140 to 150 ms,
+and the longest first attempts were 279 and 444 ms. A killed follower cost 249 ms, because the backlog of its nodes saturated the cores of all nodes.
+
+The row cache and the conflict window already had huge pages. The 0.8 to 0.9 GB of the Go heap did not, because Go gives no such advice.
+
+| Option | Result |
+|---|---|
+| A helper process that shares the address space, and so frees it later | Not built. It needs assembly, doubles the memory that `ps` shows, and a kill of the cgroup ends it too. |
+| A thread with a file table of its own, whose socket closes first | Not built. Nodes would not see it, and the Go runtime assumes one table. |
+| **Allocate the heap's address range once, advise huge pages, and free it** | The followers noticed after 20 ms instead of 170, and the longest first attempt was 76 ms instead of 311. |
+
+That is one trial each, with 300,000 players at 12,000 tx/s on four shared cores. The peak memory of a store was 1,990 MB against 1,937.
+
+## Failovers with relays
+
+| Seen in a timeline | Change | Effect |
+|---|---|---|
+| After a pause, the lease went to the standby and 250 ms later to the new leader. Those trials took 775 and 831 ms, and the others 705 and 737. | The store of the standby campaigns first. The other voters give up the leader 20 ms earlier, so that they do not ignore it, but campaign no earlier. | One epoch, unless that store's log is shorter. Not measured alone. |
+| The new leader displaced the ready standby while that was acquiring. | It waits for up to 100 ms. | Not measured alone. |
+| A resumed leader [took the lease](bugs/former-leader-deposed-the-holder.md). | | |
+| A restarted replica read its log with one system call per entry, before storage could replay the end of it. | Adjacent entries are read at once. | `BenchmarkReplay`: 368, 297 and 308 ms, then 203, 168 and 185 ms. |
+| None; from reading | A new leader doubles its threads at once. A store that reads from its own storage is first ready at a lag of zero. | Not measured. |
+
+The [planned handover](planned-handover.md) and the [throttled leader](cpu-share.md) have their own entries.
+
+A row cache in shared memory was not built. Linux gives shared memory no huge pages by default, so it would bring the late close back for 2.5 GB
+more.
+
+### Failed calls in an upgrade
+
+A fault checker had seen 34 and 57 `SNAPSHOT_EXPIRED` in rolling upgrades from `97845f1`. Its records were not kept. It reads each long snapshot
+for 20 s, and the series of errors lasted up to 10 s, while three stores restart within 10 s. That fits the known issue `RollingRestartEndsLongSnapshot`,
+which needs pins that survive a restart. Its other failures were calls to the node that was restarting.
+
+`--event rolling-upgrade,finalize` at 1,000 to 3,000 tx/s had no failure and no fallback lookup, with `dial`, `resp` and `grpc` on three stores and with
+embedded nodes on six. `grpc` stalled for 0.8 s when the second of two nodes stopped 0.3 s after the first. That fits the reconnect backoff of 1 s
+in grpc-go, and was not confirmed.
