@@ -33,6 +33,8 @@ log_store_count=3
 # so those that the fault interrupts would otherwise count in the previous row.
 fault_delay=3
 addresses=${STORES//,/:$PORT,}:$PORT
+# A command learns the other stores from these. With all addresses, each node would begin by dialing every store.
+first_addresses=$(cut -d, -f1-6 <<<"$addresses")
 
 sleep_until() { sleep "$(($1 > EPOCHSECONDS ? $1 - EPOCHSECONDS : 0))"; }
 
@@ -95,7 +97,7 @@ sample_metrics() {
 run_store() {
   local host=$1 start=${2:-} index row name first end step turn
   [ -n "$start" ] ||
-    start=$("$SEQKV" load --insecure --stores "$addresses" --players "$PLAYERS" --exclude-from-lease --print-start-time)
+    start=$("$SEQKV" load --insecure --stores "$first_addresses" --players "$PLAYERS" --exclude-from-lease --print-start-time)
   for ((index = 0; index < ${#store_hosts[@]}; index++)); do [ "${store_hosts[index]}" != "$host" ] || break; done
   sample_metrics "$host" $((start + run_seconds + 10)) &
   for row in "${rows[@]}"; do
@@ -131,7 +133,7 @@ run_store() {
       ;;
     add-stores:0)
       IFS=, read -ra spare_hosts <<<"$SPARES"
-      "$SEQKV" cluster add --insecure --stores "$addresses" --no-wait "${spare_hosts[@]/%/:$PORT}"
+      "$SEQKV" cluster add --insecure --stores "$first_addresses" --no-wait "${spare_hosts[@]/%/:$PORT}"
       ;;
     esac
   done
@@ -145,7 +147,7 @@ run_load() {
     login-storm | restart-nodes) event_flags+=("--$name-at=$((first + fault_delay))s") ;;
     esac
   done
-  "$SEQKV" bench --insecure --stores "$addresses" --players "$PLAYERS" --online-players "$ONLINE_PLAYERS" \
+  "$SEQKV" bench --insecure --stores "$first_addresses" --players "$PLAYERS" --online-players "$ONLINE_PLAYERS" \
     --login-rate "$LOGIN_RATE" --nodes "$NODES" --rate "$RATE" --part "$1/$LOAD_MACHINES" --exclude-from-lease \
     --warmup 0s --duration "${run_seconds}s" --start-at "${2:-0}" --seed "${2:-$SEED}" \
     --output "$RESULTS/part-$1.json" --storm-players "$STORM_PLAYERS" "${event_flags[@]}" "${bench_flags[@]}"
@@ -205,7 +207,7 @@ start-store:2)
 stop-store:1) stop_store KILL ;;
 init:1) "$SEQKV" init --insecure --stores "$addresses" --dedicated-log "${init_flags[@]}" ;;
 load:2)
-  "$SEQKV" load --insecure --stores "$addresses" --players "$PLAYERS" --part "$2/$LOAD_MACHINES" --exclude-from-lease \
+  "$SEQKV" load --insecure --stores "$first_addresses" --players "$PLAYERS" --part "$2/$LOAD_MACHINES" --exclude-from-lease \
     "${load_flags[@]}"
   ;;
 run-store:[23]) run_store "${@:2}" ;;

@@ -54,7 +54,7 @@ run_parts() {
 }
 
 print_store_seconds() {
-  cat "$root"/127.0.1.*/pid | sed 's|.*|/proc/&/stat|' | xargs cat 2>/dev/null |
+  cat "$root"/127.0.1.*/pid 2>/dev/null | sed 's|.*|/proc/&/stat|' | xargs cat 2>/dev/null |
     awk -v hertz="$(getconf CLK_TCK)" '{ ticks += $14 + $15 } END { printf "%.1f\n", ticks / hertz }' || true
 }
 

@@ -57,7 +57,9 @@ func Load(ctx context.Context, options LoadOptions) error {
 	if err != nil {
 		return err
 	}
-	if err = loadInBulk(ctx, db, options); errors.Is(err, errNoBulkLoad) {
+	// A bulk load is resumable, and the other parts may keep a large cluster busy for longer than one call waits.
+	_, err = retryTransient(ctx, func() (any, error) { return nil, loadInBulk(ctx, db, options) })
+	if errors.Is(err, errNoBulkLoad) {
 		err = loadPart(ctx, db, options)
 	}
 	return errors.Join(err, db.Close())

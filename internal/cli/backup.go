@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -118,6 +119,7 @@ The file appears under its name only when it is complete.`,
 			return err
 		}
 		defer source.Close()
+		debug.SetGCPercent(bulkGCPercent)
 		var summary archive.Summary
 		report := command.OutOrStdout()
 		if *path == "-" {

@@ -27,7 +27,7 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 	flags.Var((*byteSize)(&config.LogRetentionBytes), "log-retention",
 		"most log to keep for a store that is down; one that needs more is rebuilt from its peers")
 	flags.Var((*byteSize)(&config.CopyRate), "copy-rate",
-		"bytes per second that this store reads for rebuilds, moves and backups")
+		"bytes per second that this store reads for rebuilds and moves")
 	flags.DurationVar(&config.RebuildDelay, "rebuild-delay", bundled.DefaultRebuildDelay,
 		"time after which an unreachable store loses its vote, and its copies are rebuilt on the others")
 	flags.DurationVar(&config.ScrubInterval, "scrub-interval", bundled.DefaultScrubInterval,
