@@ -28,10 +28,12 @@ import (
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/standby"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/faultfs"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
@@ -642,5 +644,38 @@ func TestDevStartsAPair(t *testing.T) {
 		require.NoError(t, dev.Process.Signal(os.Interrupt))
 		_, _ = io.Copy(io.Discard, pipe)
 		require.NoError(t, dev.Wait())
+	}
+}
+
+// A node may commit batches, because it can be the sequencer.
+func TestNodeCertificateCannotPromoteAStandby(t *testing.T) {
+	t.Parallel()
+	ctx, clusterTLS, nodeTLS := t.Context(), createDirectory(t), createDirectory(t)
+	for _, flags := range [][]string{nil, {"--output-dir", nodeTLS, "--role", "node", "--holder", "game"}} {
+		require.NoError(t, exec.CommandContext(ctx, getBinary(t), append([]string{"certs", "--tls-dir", clusterTLS}, flags...)...).Run())
+	}
+	options := singleStore
+	options.TLSDirectory = clusterTLS
+	p := startPair(t, options, singleStore)
+	p.startStandby()
+	p.waitUntilCaughtUp()
+	state, err := p.connect(p.standby).FetchState(ctx)
+	require.NoError(t, err)
+	identity, err := security.LoadIdentity(nodeTLS)
+	require.NoError(t, err)
+	// The advertised address leads to a proxy, which has the cluster certificate.
+	endpoint := &wire.Endpoint{Name: "game", ClientTLS: identity.NewPeerClientConfig()}
+	conn, err := endpoint.Dial(ctx, p.standby.Stores[0].Address, store.Service)
+	require.NoError(t, err)
+	defer conn.Close()
+	caller, result := wire.NewCaller(conn, nil), &pb.UpdateResult{}
+	batch := store.NewRestartBatch(state, state.Version, 0, time.Now().UnixMicro())
+	batch.Replicated = &pb.ReplicatedChanges{IsPromotion: true}
+	require.ErrorIs(t, caller.Call(ctx, store.TypeCommit, batch, &pb.UpdateResult{}), txn.ErrPermissionDenied)
+	for action := range pb.ReplicationUpdate_Action_name {
+		request := &pb.ReplicationUpdate{Action: pb.ReplicationUpdate_Action(action), Peer: state.Replication.Peer}
+		require.NoError(t, caller.Call(ctx, store.TypeUpdate, &pb.Update{Kind: pb.Update_KIND_REPLICATION, Replication: request}, result))
+		require.ErrorIs(t, wire.DecodeError(result.Error), txn.ErrPermissionDenied, request.Action)
+		result.Reset()
 	}
 }

@@ -37,6 +37,11 @@ func (s *session) handleStoreFrame(frame wire.Frame) error {
 		if err := s.conn.Parse(frame, batch); err != nil {
 			return err
 		}
+		if batch.Replicated != nil {
+			if err := s.conn.AuthorizeAction("standby promote"); err != nil {
+				return err
+			}
+		}
 		request := wire.Frame{RequestID: frame.RequestID}
 		backend.Commit(batch, func(err error) { s.conn.Reply(request, nil, err) })
 		return nil
