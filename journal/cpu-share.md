@@ -40,5 +40,9 @@ cost a second epoch, because the successor was not the store of the standby.
 | A former leader reports at most its share as the leader, for 16 minutes | If the role causes the steal time, each member is tried once. |
 | The store of the standby is preferred | One epoch |
 
+With these changes each move took one epoch and 15 ms, but there were still one or two per run, at 61 to 70% against 93 to 99%. All came during or right
+after the heaviest load, and one in the answer check, 15 s after a window with 0.5% steal time. The likely cause, which was not confirmed, is the steal time of
+waking a machine that is almost idle. Steal time now counts only with one busy core, and only while the last second shows it too.
+
 A leader with steal time alone therefore stays for up to 22 s, not 5. A quota on a machine that also has 30% steal time may take as long.
 A throttled leader handed over after 2.87 to 2.95 s in three trials at 2,000 tx/s, with one epoch each.

@@ -12,8 +12,8 @@ const (
 	minSuspension = 10 * time.Millisecond
 	// sustainedWindow is the period of CPUShares.Sustained. Steal time comes in bursts of several seconds.
 	sustainedWindow = 20 * time.Second
-	// minDemand is the number of cores that a machine must request for its steal time to count against a holder.
-	minDemand = 0.5
+	// minBusyCores is the work that a machine must have for its steal time to count against a holder.
+	minBusyCores = 1
 
 	// FullCPUShare is the CPU share of a process that runs whenever it has work.
 	FullCPUShare = 100
@@ -28,7 +28,8 @@ const (
 type CPUShares struct {
 	// Recent covers the last sampleWindow, and omits the suspensions that steal time explains.
 	Recent uint32
-	// Sustained covers the last sustainedWindow, with steal time. For maxBackoff after the process has given up its
+	// Sustained covers the last sustainedWindow, with steal time. In a holder it is at least that of the last
+	// sampleWindow, so that a shortage that has ended moves nothing. For maxBackoff after the process has given up its
 	// role, it is at most the last one in that role.
 	Sustained uint32
 }
@@ -86,12 +87,17 @@ func (m *CPUShareMeter) AddProbe(probe Probe) (shares CPUShares) {
 		}
 	}
 	m.probes = append(m.probes, next)
+	var minSustained float64
 	if index := m.findProbe(sampleWindow); index >= 0 {
 		running, scheduled := m.measureSince(index)
+		if probe.IsHolder {
+			minSustained = min(running, scheduled)
+		}
 		shares.Recent = convertToPercent(running / scheduled)
 	}
 	if index := m.findProbe(sustainedWindow); index >= 0 {
-		shares.Sustained = convertToPercent(min(m.measureSince(index)))
+		running, scheduled := m.measureSince(index)
+		shares.Sustained = convertToPercent(max(min(running, scheduled), minSustained))
 		m.probes = m.probes[index:]
 	}
 	if probe.IsHolder {
@@ -120,7 +126,7 @@ func (m *CPUShareMeter) measureSince(index int) (running, scheduled float64) {
 	elapsed := last.Time.Sub(first.Time).Seconds()
 	running, scheduled = 1-(last.suspendedTime-first.suspendedTime).Seconds()/elapsed, 1
 	busy, steal := (last.BusyTime - first.BusyTime).Seconds(), (last.StealTime - first.StealTime).Seconds()
-	if busy > 0 && steal > 0 && (busy+steal >= minDemand*elapsed || !last.IsHolder) {
+	if busy > 0 && steal > 0 && (busy >= minBusyCores*elapsed || !last.IsHolder) {
 		scheduled = busy / (busy + steal)
 	}
 	return running, scheduled

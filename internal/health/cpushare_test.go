@@ -46,8 +46,8 @@ func TestCPUSharesCountSuspensionsAndStealTimeButNotLoad(t *testing.T) {
 		"CPU quota":          {[]probeStep{usualStep, {elapsed: 80 * ms, process: 40 * ms}}, CPUShares{40, 40}},
 		"own run queue":      {[]probeStep{usualStep, {elapsed: 80 * ms, process: 320 * ms}}, CPUShares{100, 100}},
 		"steal time":         {[]probeStep{stolenStep}, CPUShares{100, 50}},
-		"suspended machine":  {[]probeStep{usualStep, {elapsed: 80 * ms, steal: 120 * ms}}, CPUShares{100, 40}},
-		"steal time if idle": {[]probeStep{{elapsed: ProbeInterval, busy: ms, steal: ms}}, CPUShares{100, 100}},
+		"suspended machine":  {[]probeStep{usualStep, {elapsed: 80 * ms, busy: 40 * ms, steal: 180 * ms}}, CPUShares{100, 40}},
+		"steal time if idle": {[]probeStep{{elapsed: ProbeInterval, busy: 10 * ms, steal: 80 * ms}}, CPUShares{100, 100}},
 	} {
 		p := probedProcess{Probe: Probe{IsHolder: true}}
 		require.Zero(t, p.runFor(sampleWindow/2, test.cycle...), name)
@@ -64,6 +64,13 @@ func TestBurstOfStealTimeOrOnePauseIsNoDisadvantage(t *testing.T) {
 		require.False(t, p.runFor(5*time.Second, burst).isDisadvantagedAgainst(healthy))
 		require.False(t, p.runFor(sampleWindow, usualStep).isThrottledAgainst(healthy))
 	}
+}
+
+func TestShortageThatHasEndedIsNoDisadvantage(t *testing.T) {
+	p := probedProcess{Probe: Probe{IsHolder: true}}
+	healthy := p.runFor(2*sustainedWindow, usualStep)
+	require.True(t, p.runFor(sustainedWindow, stolenStep).isDisadvantagedAgainst(healthy))
+	require.False(t, p.runFor(sampleWindow, usualStep).isDisadvantagedAgainst(healthy))
 }
 
 func TestFormerHolderReportsItsShareInTheRole(t *testing.T) {
