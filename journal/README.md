@@ -64,6 +64,8 @@ are in [docs/performance.md](../docs/performance.md).
 - [Failure detection with slack](failure-detection.md)
 - [Moving work off slow stores](slow-machines.md)
 - [One health signal, and one handover](health.md)
+- [A leader that is short of CPU](cpu-share.md)
+- [The handover of a stopping leader](planned-handover.md)
 - [Stores on a machine that is shared with nodes](shared-machine.md)
 
 ## Shards
@@ -141,6 +143,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 [docs/performance.md](../docs/performance.md).
 
 - [`cluster add` reported completion before any data had moved](bugs/cluster-add-returned-before-moves.md)
+- [A former leader took the lease after its pause](bugs/former-leader-deposed-the-holder.md)
 - [Inputs that failed, modelled on reports about other stores](bugs/inputs-from-public-reports.md)
 - [An empty shell variable turned an option into a value](bugs/option-taken-for-value.md)
 - [An erasure failed on a conflict with its own abandoned write](bugs/bucket-conflict-was-permanent.md)
