@@ -18,7 +18,7 @@ import (
 // digestOptions have the log on three stores, one more that takes nodes, and three that are storage only.
 var digestOptions = devcluster.Options{
 	StoreCount: 7, SplitKeys: shardedOptions.SplitKeys,
-	StoreFlags: slices.Concat(slowCopyFlags, []string{"--relay-stores", "4"}),
+	StoreFlags: slices.Concat(slowCopyFlags, []string{"--relay-stores", "4", "--forward-rate", "16KiB"}),
 }
 
 func init() {
