@@ -17,6 +17,7 @@ import (
 type Cluster interface {
 	GetView() *membership.View
 	GetTopology() *clusterpb.Topology
+	GetState() *pb.State
 }
 
 // Limits configures the streams to storage.

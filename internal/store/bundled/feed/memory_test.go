@@ -10,6 +10,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -39,7 +40,7 @@ func TestSummariesRetainOnlyTheirBytes(t *testing.T) {
 		entries := slices.Repeat([][]byte{entry}, store.MaxChunkEntries)
 		retainedBytes := measureRetainedBytes(func() any {
 			chunk := &pb.Chunk{Entries: slices.Clone(entries)}
-			require.NoError(t, transformChunk(chunk, new(txn.Summarizer).AppendSummary))
+			require.NoError(t, summarizeChunk(clusterpb.StreamRequest_KIND_SUMMARIES, chunk))
 			require.Equal(t, slices.Repeat([][]byte{summary}, len(entries)), chunk.Entries)
 			return chunk
 		})

@@ -53,9 +53,8 @@ const (
 type Reader struct {
 	feed *Feed
 	// request.Start is the next position.
-	request   *clusterpb.StreamRequest
-	transform transformFunc
-	policy    failurePolicy
+	request *clusterpb.StreamRequest
+	policy  failurePolicy
 	// early is nil unless the reader may return entries before they are durable.
 	early *partition.EarlyDrain
 	// pacer is nil unless this is a StorageReader.
@@ -74,7 +73,7 @@ type Reader struct {
 
 func (f *Feed) newReader(request *clusterpb.StreamRequest, policy failurePolicy) *Reader {
 	// Routing only saves network bytes, so local entries are passed whole.
-	return &Reader{feed: f, request: request, transform: newTransform(request), policy: policy}
+	return &Reader{feed: f, request: request, policy: policy}
 }
 
 // readChunk returns at least one element. It retries as r.policy says, and returns txn.ErrTruncated
@@ -102,7 +101,7 @@ func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 				chunk, err = local.AwaitChunk(ctx, r.request.Kind, r.request.Start)
 			}
 			if err == nil {
-				err = transformChunk(chunk, r.transform)
+				err = summarizeChunk(r.request.Kind, chunk)
 			}
 		case r.source != nil:
 			sourceName = r.source.GetName()
@@ -242,7 +241,7 @@ func (r *Reader) listCandidates() []*membership.Peer {
 	})
 	candidates = omitUnlessAll(candidates, func(p *membership.Peer) bool { return isLeaving(view.Reports[p.GetName()]) })
 	if r.request.IsJoined {
-		return moveLeaderToEnd(view, candidates)
+		return orderStorageSources(view, r.feed.cluster.GetState(), candidates)
 	}
 	if r.request.Kind != clusterpb.StreamRequest_KIND_SUMMARIES {
 		return candidates
@@ -254,19 +253,6 @@ func (r *Reader) listCandidates() []*membership.Peer {
 	membership.MoveToEnd(candidates, func(candidate *membership.Peer) bool {
 		return (candidate == leader) == hasPairCommit || membership.IsSlow(view.Reports[candidate.GetName()])
 	})
-	return candidates
-}
-
-// moveLeaderToEnd keeps the streams to storage off the leader of the commit log, for which every commit waits. The stores
-// that would start with it are spread over the followers.
-func moveLeaderToEnd(view *membership.View, candidates []*membership.Peer) []*membership.Peer {
-	leader := view.GetLeader(0).Peer
-	if len(candidates) > 2 && candidates[0] == leader {
-		first := 1 + view.Rank/int(view.Topology.ReplicaCount)%(len(candidates)-1)
-		candidates = slices.Concat(candidates[first:], candidates[:first])
-		membership.MoveToEnd(candidates, func(p *membership.Peer) bool { return membership.IsSlow(view.Reports[p.GetName()]) })
-	}
-	membership.MoveToEnd(candidates, func(p *membership.Peer) bool { return p == leader })
 	return candidates
 }
 

@@ -2,11 +2,13 @@ package feed
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
@@ -57,7 +59,7 @@ func planSources(view *membership.View, extents topology.ExtentSet, isExcluded f
 			name := selectForwarder(view.Topology, shards[first+offset])
 			report, peer := view.Reports[name], view.Peers[name]
 			if peer == nil || report == nil || name == view.Local.GetName() || isLeaving(report) ||
-				membership.IsSlow(report) || report.Lag == membership.LagReplaying || isExcluded(name) ||
+				isDistant(report) || report.Lag == membership.LagReplaying || isExcluded(name) ||
 				topology.FindExtent(report.Extents, part) == nil {
 				plan.fromLog = append(plan.fromLog, part)
 				continue
@@ -73,6 +75,38 @@ func planSources(view *membership.View, extents topology.ExtentSet, isExcluded f
 		plan.fromLog = extents
 	}
 	return plan
+}
+
+// orderStorageSources returns replicas of the commit log in the order in which a store should read from them. Every
+// commit waits for the leader, and the sequencer's standby decodes and replays every entry, so those come last. With
+// three replicas, one thus splits the batches for all stores. Stores start at different ones of any others.
+func orderStorageSources(view *membership.View, state *pb.State, replicas []*membership.Peer) []*membership.Peer {
+	getCost := func(replica *membership.Peer) int {
+		switch {
+		case isDistant(view.Reports[replica.GetName()]):
+			return 3
+		case replica == view.GetLeader(0).Peer:
+			return 2
+		case replica.Address == state.GetStandby().GetCandidate().GetAddress():
+			return 1
+		}
+		return 0
+	}
+	slices.SortFunc(replicas, func(first, second *membership.Peer) int {
+		return cmp.Or(cmp.Compare(getCost(first), getCost(second)), cmp.Compare(first.Address, second.Address))
+	})
+	bestCount := min(len(replicas), 1)
+	for bestCount < len(replicas) && getCost(replicas[bestCount]) == getCost(replicas[0]) {
+		bestCount++
+	}
+	first := view.Rank % max(bestCount, 1)
+	return slices.Concat(replicas[first:bestCount], replicas[:first], replicas[bestCount:])
+}
+
+// isDistant reports whether the sender of report, which may be nil, would delay a stream by rounds. A penalty alone is no
+// reason to avoid it: one millisecond causes that, and a stream that moves takes its load along.
+func isDistant(report *clusterpb.Report) bool {
+	return membership.IsSlow(report) && membership.GetDelay(report) > forwardTimeout/4
 }
 
 // isLeaving reports whether the sender of report, which may be nil, is about to stop.

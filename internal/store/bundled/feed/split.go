@@ -115,7 +115,7 @@ func (r *entryRouter) routeChunk(chunk *pb.Chunk) error {
 	}
 	cache := r.feed.getSplitCache()
 	key := splitKey{layout: r.layout, partition: chunk.Partition, position: chunk.Start}
-	return transformChunk(chunk, func(buffer []byte, entry txn.Entry) ([]byte, error) {
+	return transformEntries(chunk.Entries, func(buffer []byte, entry txn.Entry) ([]byte, error) {
 		key.position, key.id = key.position+1, entry.ID()
 		if len(entry) > maxCachedSplitBytes/2 {
 			return r.splitAndAppend(buffer, entry, &r.uncached)

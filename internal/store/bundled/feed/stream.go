@@ -2,7 +2,9 @@ package feed
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -26,35 +28,46 @@ const (
 // transformFunc appends the form in which a stream carries entry.
 type transformFunc func(buffer []byte, entry txn.Entry) ([]byte, error)
 
-// newTransform returns nil unless the stream carries summaries.
-func newTransform(request *clusterpb.StreamRequest) transformFunc {
-	if request.Kind == clusterpb.StreamRequest_KIND_SUMMARIES {
-		return new(txn.Summarizer).AppendSummary
+// minEntriesPerSummarizer take about 0.2 ms, which is worth another goroutine, because commits wait for summaries.
+const minEntriesPerSummarizer = 96
+
+var summarizers = sync.Pool{New: func() any { return new(txn.Summarizer) }}
+
+// summarizeChunk replaces the entries of chunk, which may be nil, with their summaries if kind asks for those.
+func summarizeChunk(kind clusterpb.StreamRequest_Kind, chunk *pb.Chunk) error {
+	if chunk == nil || kind != clusterpb.StreamRequest_KIND_SUMMARIES {
+		return nil
 	}
-	return nil
+	entryCount := len(chunk.Entries)
+	workerCount := max(min(entryCount/minEntriesPerSummarizer, maxExpanders, runtime.GOMAXPROCS(0)/2), 1)
+	var errs [maxExpanders]error
+	runWorkers(workerCount, func(worker int) {
+		summarizer := summarizers.Get().(*txn.Summarizer)
+		defer summarizers.Put(summarizer)
+		entries := chunk.Entries[entryCount*worker/workerCount : entryCount*(worker+1)/workerCount]
+		errs[worker] = transformEntries(entries, summarizer.AppendSummary)
+	})
+	return cmp.Or(errs[:]...)
 }
 
 var scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// transformChunk replaces the entries of chunk, which may be nil, with slices of one new buffer. That has no spare
-// capacity, because a receiver that retains the entries counts only their lengths.
-func transformChunk(chunk *pb.Chunk, transform transformFunc) (err error) {
-	if chunk == nil || transform == nil {
-		return nil
-	}
+// transformEntries replaces entries with slices of one new buffer. That has no spare capacity, because a receiver that
+// retains the entries counts only their lengths.
+func transformEntries(entries [][]byte, transform transformFunc) (err error) {
 	scratch := scratchBuffers.Get().(*[]byte)
 	defer scratchBuffers.Put(scratch)
 	buffer := (*scratch)[:0]
-	for index, entry := range chunk.Entries {
+	for index, entry := range entries {
 		start := len(buffer)
 		if buffer, err = transform(buffer, entry); err != nil {
 			return err
 		}
-		chunk.Entries[index] = buffer[start:]
+		entries[index] = buffer[start:]
 	}
 	*scratch, buffer = buffer, bytes.Clone(buffer)
-	for index, entry := range chunk.Entries {
-		chunk.Entries[index], buffer = buffer[:len(entry):len(entry)], buffer[len(entry):]
+	for index, entry := range entries {
+		entries[index], buffer = buffer[:len(entry):len(entry)], buffer[len(entry):]
 	}
 	return nil
 }
@@ -77,7 +90,7 @@ func (f *Feed) ServeStream(conn *wire.Conn, frame wire.Frame) error {
 		serveUntilClosed(conn, frame, func() error { return f.sendStorageChunks(conn, &request, local) })
 		return nil
 	}
-	transform, router := newTransform(&request), entryRouter{feed: f, extents: request.Extents}
+	router := entryRouter{feed: f, extents: request.Extents}
 	return f.sendChunks(conn, &request, local, func(ctx context.Context, position uint64) (*pb.Chunk, error) {
 		chunk, err := local.AwaitChunk(ctx, request.Kind, position)
 		switch {
@@ -86,7 +99,7 @@ func (f *Feed) ServeStream(conn *wire.Conn, frame wire.Frame) error {
 		case request.Kind == clusterpb.StreamRequest_KIND_ENTRIES:
 			return chunk, router.routeChunk(chunk)
 		default:
-			return chunk, transformChunk(chunk, transform)
+			return chunk, summarizeChunk(request.Kind, chunk)
 		}
 	})
 }

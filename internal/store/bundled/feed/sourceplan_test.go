@@ -1,0 +1,71 @@
+package feed
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv/internal/health"
+	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
+)
+
+// newView returns the view of the store local, in which the stores with names are live and have all extents.
+func newView(local string, names ...string) *membership.View {
+	view := &membership.View{
+		Local: &clusterpb.Report{Name: local}, Peers: map[string]*membership.Peer{}, Reports: map[string]*clusterpb.Report{},
+	}
+	for _, name := range names {
+		view.Reports[name], view.Peers[name] = &clusterpb.Report{Name: name, Extents: newExtents()}, &membership.Peer{Address: name}
+		view.Peers[name].SetReport(view.Reports[name])
+	}
+	return view
+}
+
+func TestStorageReadsFromTheLeastBusyReplica(t *testing.T) {
+	view := newView("store", "leader", "standby", "a", "b")
+	view.Leaders = []membership.Leader{{Peer: view.Peers["leader"]}}
+	state := &pb.State{Standby: &pb.Slot{Candidate: &pb.Candidate{Address: "standby"}}}
+	listSources := func() (names []string) {
+		replicas := []*membership.Peer{view.Peers["leader"], view.Peers["standby"], view.Peers["b"], view.Peers["a"]}
+		for _, replica := range orderStorageSources(view, state, replicas) {
+			names = append(names, replica.GetName())
+		}
+		return names
+	}
+	require.Equal(t, []string{"a", "b", "standby", "leader"}, listSources())
+	view.Rank = 1
+	view.Reports["b"].Penalty, view.Reports["b"].Delay = health.MaxPenalty, (5 * time.Millisecond).Microseconds()
+	require.Equal(t, []string{"b", "a", "standby", "leader"}, listSources())
+	view.Reports["b"].Delay = (50 * time.Millisecond).Microseconds()
+	require.Equal(t, []string{"a", "standby", "leader", "b"}, listSources())
+	require.Empty(t, orderStorageSources(view, state, nil))
+}
+
+func TestOneCopyOfEachShardReadsFromTheLog(t *testing.T) {
+	shards, names := newExtents("b", "c", "d", "e", "f"), []string{"x", "y", "z"}
+	layout := newLayout(shards)
+	layout.Partitions = []*clusterpb.Partition{{Placement: &clusterpb.Placement{Members: []string{"log"}}}}
+	for _, shard := range layout.Shards {
+		shard.Placement = &clusterpb.Placement{Members: append([]string{"log"}, names...)}
+	}
+	var fromLog topology.ExtentSet
+	for _, name := range names {
+		view := newView(name, append([]string{"log"}, names...)...)
+		view.Topology = layout
+		plan := planSources(view, newExtents(), exclusions{}.isExcluded)
+		all := plan.fromLog
+		for _, peer := range plan.fromPeers {
+			require.True(t, peer.name != name && slices.Contains(names, peer.name), peer.name)
+			all = all.Merge(peer.extents...)
+		}
+		require.Equal(t, shards, all)
+		fromLog = fromLog.Merge(plan.fromLog...)
+		require.True(t, planSources(view, newExtents(), func(string) bool { return true }).fromLog.IsEverything())
+	}
+	require.Equal(t, shards, fromLog)
+}
