@@ -69,7 +69,7 @@ func TestRelayStopsCopiesThatTheLeaderDoesNotUse(t *testing.T) {
 	}
 	sentBytes, start := readCounter(t, "seqkv_store_multicast_bytes_total"), time.Now()
 	w.applyBlocks(30)
-	attemptCount := 1 + int(time.Since(start)/timing.PersistentRetryDelay)
+	attemptCount := 1 + int(time.Since(start)/timing.MaxRetryDelay)
 	copyCount := (readCounter(t, "seqkv_store_multicast_bytes_total") - sentBytes) / multicastValueBytes
 	require.Positive(t, copyCount)
 	if c.findLeader(0) == leader {

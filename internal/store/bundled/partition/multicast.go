@@ -30,12 +30,12 @@ type multicaster struct {
 	suspended sync.Map
 }
 
-// suspendFollowers stops the copies to addresses for timing.PersistentRetryDelay. A follower that is behind would
+// suspendFollowers stops the copies to addresses for timing.MaxRetryDelay. A follower that is behind would
 // otherwise receive every byte twice, and might never catch up.
 func (m *multicaster) suspendFollowers(addresses []string) {
 	for _, address := range addresses {
 		if _, wasSuspended := m.suspended.LoadOrStore(address, true); !wasSuspended {
-			time.AfterFunc(timing.PersistentRetryDelay, func() { m.suspended.Delete(address) })
+			time.AfterFunc(timing.MaxRetryDelay, func() { m.suspended.Delete(address) })
 		}
 	}
 }
