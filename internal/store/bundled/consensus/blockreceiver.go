@@ -92,7 +92,8 @@ func (r *replica) holdForBlocks(address string, message *logpb.Message) bool {
 		r.receiveFetchedBlock(message)
 		return true
 	}
-	if !isBulkMessage(message) {
+	// Reads and verdicts wait for an announcement, which can be for earlier entries than the held ones.
+	if !isBulkMessage(message) || message.Kind == logpb.Kind_KIND_SYNCED {
 		return false
 	}
 	missing := r.restoreEntries(message)
