@@ -37,8 +37,7 @@ type holdState struct {
 // hasEarlyReports reports whether followers learn of commits first in the cluster of view.
 func hasEarlyReports(view *pb.View) bool {
 	count := len(view.GetLogAddresses())
-	return store.HasMajorityVerdicts && count > 1 && count <= maxPairedReplicas &&
-		view.GetState().GetClusterVersion() >= wire.ClusterVersion6
+	return count > 1 && count <= maxPairedReplicas && view.GetState().GetClusterVersion() >= wire.ClusterVersion6
 }
 
 // TagRelays sets batch.RelayTags for verdicts, and reports whether they should be passed to Hold. It takes no lock.

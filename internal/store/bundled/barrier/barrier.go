@@ -78,6 +78,8 @@ type Round struct {
 	isPaced bool
 	// roleGeneration, if set, is raised to that of the result before done is closed.
 	roleGeneration *atomic.Uint64
+	// duration is the time from sending a paced round to its end, or zero. Quorum.mutex guards it.
+	duration time.Duration
 	// onFinish runs after done is closed.
 	onFinish   func()
 	isFinished atomic.Bool

@@ -18,6 +18,8 @@ const (
 	maxProbeRate = 6000
 	// minInterval is the shortest interval that a replica names.
 	minInterval = 100 * time.Microsecond
+	// maxInterval is the longest, which keeps 48 busy routers within maxProbeRate.
+	maxInterval = 8 * time.Millisecond
 	// PacedFrameCount is flow.Pacer.InFlightCount for the frames of reads.
 	PacedFrameCount = 32
 )
@@ -37,7 +39,7 @@ func (c *intervalController) addProbe(now time.Time) time.Duration {
 	if elapsed := now.Sub(c.windowStart); elapsed >= timing.HeartbeatInterval {
 		// Routers that always have a read send at a rate that is inverse to the interval, so one step is exact for them.
 		scaled := time.Duration(float64(c.interval) * float64(c.probeCount) / elapsed.Seconds() / maxProbeRate)
-		c.interval = min(max(scaled, minInterval), membership.MaxCoalescingInterval)
+		c.interval = min(max(scaled, minInterval), maxInterval)
 		c.windowStart, c.probeCount = now, 0
 	}
 	c.probeCount++

@@ -19,7 +19,8 @@ func TestIntervalFollowsRateOfAllRouters(t *testing.T) {
 	}{
 		{routerCount: 4, readsPerSecond: 750, expected: minInterval},
 		{routerCount: 18, readsPerSecond: 3300, expected: 3 * time.Millisecond},
-		{routerCount: 36, readsPerSecond: 5000, expected: membership.MaxCoalescingInterval},
+		{routerCount: 36, readsPerSecond: 5000, expected: 6 * time.Millisecond},
+		{routerCount: 100, readsPerSecond: 5000, expected: maxInterval},
 		{routerCount: 3, readsPerSecond: 20_000, expected: 500 * time.Microsecond},
 		{routerCount: 200, readsPerSecond: 10, expected: minInterval},
 	} {

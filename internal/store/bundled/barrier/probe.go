@@ -24,18 +24,25 @@ type probe struct {
 	leaderName string
 	// onFailure is called at most once, if the probe cannot finish round.
 	onFailure func(error)
+	// onFollowerVotes may be nil. It is called once all replicas but the leader have voted or failed, even after the end
+	// of round. isConfirmed says that their votes alone would have finished it.
+	onFollowerVotes func(isConfirmed bool)
 
 	mutex sync.Mutex
 	// votes and replies have the same order.
 	votes   []consensus.ReadVote
 	replies []*clusterpb.ProbeReply
-	// pendingCount is the number of outstanding votes, or zero once the probe has ended.
-	pendingCount int
+	// pendingCount is the number of outstanding votes, of which pendingFollowerCount are not the leader's.
+	pendingCount, pendingFollowerCount int
+	hasEnded                           bool
 }
 
 // startProbe asks the replicas with names, without a goroutine of its own. p.onFailure may run on the calling goroutine.
 func (b *Quorum) startProbe(p *probe, view *membership.View, names []string) {
 	p.leaderName, p.pendingCount = view.GetLeader(0).Name, len(names)
+	if p.pendingFollowerCount = len(names); slices.Contains(names, p.leaderName) {
+		p.pendingFollowerCount--
+	}
 	if p.leaderName == "" {
 		p.onFailure(membership.ErrNoLeader)
 		return
@@ -77,23 +84,32 @@ func requestVote(p *probe, view *membership.View, name string) {
 // addVote ends p once it has a result, or can no longer get one.
 func (p *probe) addVote(name string, reply *clusterpb.ProbeReply, err error) {
 	p.mutex.Lock()
-	if p.pendingCount == 0 {
-		p.mutex.Unlock()
-		return
-	}
 	p.pendingCount--
 	if err == nil {
 		p.votes, p.replies = append(p.votes, decodeVote(name, reply)), append(p.replies, reply)
 	}
-	selected := p.selectReply()
-	if selected >= 0 || (name == p.leaderName && p.mode == consensus.ReadConfirmedByLeader && reply.GetHead() == nil) {
-		p.pendingCount = 0
+	if name != p.leaderName {
+		if p.pendingFollowerCount--; p.pendingFollowerCount == 0 && p.onFollowerVotes != nil {
+			followers := slices.DeleteFunc(slices.Clone(p.votes), func(vote consensus.ReadVote) bool { return vote.IsLeader })
+			defer p.onFollowerVotes(consensus.SelectReadVote(followers) >= 0)
+		}
 	}
-	hasEnded := p.pendingCount == 0
+	if p.hasEnded {
+		p.mutex.Unlock()
+		return
+	}
+	var result Result
+	selected := p.selectReply()
+	if selected >= 0 {
+		result = p.newResult(p.replies[selected])
+	}
+	hasEnded := selected >= 0 || p.pendingCount == 0 ||
+		(name == p.leaderName && p.mode == consensus.ReadConfirmedByLeader && reply.GetHead() == nil)
+	p.hasEnded = hasEnded
 	p.mutex.Unlock()
 	switch {
 	case selected >= 0:
-		p.round.finish(p.newResult(p.replies[selected]), nil)
+		p.round.finish(result, nil)
 	case hasEnded && err != nil:
 		p.onFailure(err)
 	case hasEnded:
@@ -111,7 +127,7 @@ func (p *probe) selectReply() int {
 	})
 }
 
-// newResult requires that p has ended.
+// newResult requires p.mutex.
 func (p *probe) newResult(selected *clusterpb.ProbeReply) Result {
 	result := Result{
 		Head: partition.Head{Sequence: selected.Head.Sequence, Version: selected.Head.Version}, Writes: selected.Writes,

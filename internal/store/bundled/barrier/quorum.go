@@ -1,6 +1,7 @@
 package barrier
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -120,6 +121,8 @@ func (b *Quorum) sendAndUnlock() {
 	maxCount := maxRounds
 	if b.pacer.MaxInterval == 0 {
 		maxCount = maxNearRounds
+	} else if named := time.Duration(b.namedInterval.Load()); named > b.pacer.MaxInterval {
+		b.pacer.MaxInterval = named
 	}
 	if delay := b.pacer.RequestSend(now); delay > 0 || b.inFlightCount >= maxCount {
 		if b.isTimerSet = delay > 0; b.isTimerSet {
@@ -144,10 +147,8 @@ func (b *Quorum) sendDelayedRound() {
 
 // sendRound makes the first probe, and starts retryRound if that fails or is late.
 func (b *Quorum) sendRound(round *Round, view *membership.View, selected selection, now time.Time) {
-	leader, timeout, asksLeader := view.GetLeader(0), probeTimeout, selected.timeout == 0
-	if !asksLeader && round.isFresh {
-		timeout = selected.timeout
-	} else if leader.Peer != nil {
+	leader, timeout := view.GetLeader(0), selected.timeout
+	if leader.Peer != nil && !selected.omitsLeader {
 		timeout += 2 * leader.Peer.GetRoundTrip()
 	}
 	var isRetrying atomic.Bool
@@ -163,40 +164,61 @@ func (b *Quorum) sendRound(round *Round, view *membership.View, selected selecti
 		if started := timer.Load(); started != nil {
 			started.Stop()
 		}
-		if round.result.interval != 0 {
-			b.namedInterval.Store(int64(round.result.interval))
-		}
-		if round.isFresh && round.result.isWithoutLeader {
-			followerRounds.Inc()
-		}
-		duration := time.Since(now)
-		b.mutex.Lock()
-		b.inFlightCount--
-		if round.err == nil {
-			b.pacer.ObserveRoundTrip(duration)
-		}
-		if round.isFresh {
-			b.selector.observeRound(round.result.isWithoutLeader, isRetrying.Load(), duration)
-		}
-		b.sendAndUnlock()
+		b.observeFinish(round, time.Since(now))
 	}
 	timer.Store(time.AfterFunc(timeout, func() {
-		if caller := leader.Peer.GetLink(membership.LinkControl); asksLeader && caller != nil && caller.GetIdleTime() >= timeout {
-			leader.Peer.MarkSuspect()
-		}
-		if !asksLeader {
+		if selected.omitsLeader {
 			b.mutex.Lock()
-			b.selector.observeRound(false, true, timeout)
+			b.selector.observeFollowerFailure()
 			b.mutex.Unlock()
+		} else if caller := leader.Peer.GetLink(membership.LinkControl); caller != nil && caller.GetIdleTime() >= timeout {
+			leader.Peer.MarkSuspect()
 		}
 		retry(errProbeTimeout)
 	}))
-	if round.isFresh && asksLeader && (leader.Peer.IsSuspect(now) || !view.IsLive(leader.Name)) {
+	if round.isFresh && !selected.omitsLeader && isLeaderSuspect(view, now) {
 		if retry(membership.ErrNoLeader); selected.mode == consensus.ReadConfirmedByLeader {
 			return
 		}
 	}
-	b.startProbe(&probe{round: round, mode: selected.mode, onFailure: retry}, view, selected.names)
+	first := &probe{round: round, mode: selected.mode, onFailure: retry}
+	if selected.mode == consensus.ReadConfirmedByMajority {
+		first.onFollowerVotes = func(isConfirmed bool) {
+			duration := time.Since(now)
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			if !isConfirmed {
+				b.selector.observeFollowerFailure()
+			} else if !selected.omitsLeader || !isRetrying.Load() {
+				b.selector.observeFollowers(duration, duration-cmp.Or(round.duration, duration), !selected.omitsLeader)
+			}
+		}
+	}
+	b.startProbe(first, view, selected.names)
+}
+
+func isLeaderSuspect(view *membership.View, now time.Time) bool {
+	leader := view.GetLeader(0)
+	return leader.Peer.IsSuspect(now) || !view.IsLive(leader.Name)
+}
+
+// observeFinish lets the next round follow round, which was sent duration ago.
+func (b *Quorum) observeFinish(round *Round, duration time.Duration) {
+	if round.result.interval != 0 {
+		b.namedInterval.Store(int64(round.result.interval))
+	}
+	if round.isFresh && round.result.isWithoutLeader {
+		followerRounds.Inc()
+	}
+	b.mutex.Lock()
+	b.inFlightCount--
+	if round.duration = duration; round.err == nil {
+		b.pacer.ObserveRoundTrip(duration)
+		if round.isFresh {
+			b.selector.observeRound(duration)
+		}
+	}
+	b.sendAndUnlock()
 }
 
 // ServeBarrier answers the transport.TypeBarrier request of a peer that does not reach the leader.

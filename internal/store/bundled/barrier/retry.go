@@ -15,7 +15,7 @@ import (
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-// probeTimeout, plus two round trips, is the wait after which a round makes further attempts beside its first.
+// probeTimeout, plus two round trips and two usual rounds, is the wait after which a round makes further attempts beside its first.
 const probeTimeout = 40 * time.Millisecond
 
 var errProbeTimeout = txn.ErrUnavailable.Withf("the commit log has not answered a probe within %s", probeTimeout)
@@ -35,15 +35,19 @@ func (b *Quorum) retryRound(round *Round, err error) {
 	}
 	ctx, cancel := context.WithTimeout(b.ctx, timeout)
 	defer cancel()
-	if round.mayForward {
-		go b.forwardRound(ctx, round)
-	}
+	isForwarding, start := false, time.Now()
 	var leader membership.Leader
 	var failure chan error
 	var probeTime time.Time
 	ticker := time.NewTicker(timing.MinRetryDelay)
 	defer ticker.Stop()
 	for {
+		// A leader that answers, but late, would get the forwarded round too.
+		if round.mayForward && !isForwarding && (isLeaderSuspect(b.getView(), time.Now()) ||
+			(leader.Name != "" && probeTime.IsZero()) || time.Since(start) >= probeTimeout) {
+			isForwarding = true
+			go b.forwardRound(ctx, round)
+		}
 		if view := b.getView(); view.GetLeader(0) != leader || time.Since(probeTime) >= timing.ResponseTimeout {
 			result := make(chan error, 1)
 			leader, failure, probeTime = view.GetLeader(0), result, time.Now()

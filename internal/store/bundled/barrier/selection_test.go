@@ -1,6 +1,7 @@
 package barrier
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -22,32 +23,55 @@ func newRelayView(names ...string) *membership.View {
 	}
 }
 
-func TestBusyRelayOmitsLeaderWhileFollowersAnswerInTime(t *testing.T) {
-	const duration = 4 * time.Millisecond
-	var selector replicaSelector
-	view, leaderCount := newRelayView("a", "b", "c"), 0
-	for range 10 * leaderSampleCount {
-		leaderCount += len(selector.selectReplicas(view, true, true).names) - 2
-		selector.observeRound(true, false, duration)
+// countLeaderRounds returns how many of roundCount fresh rounds of a busy relay ask the leader. The followers alone take
+// followerDuration, or never answer if that is zero, and a majority with the leader takes leaderDuration.
+func (s *replicaSelector) countLeaderRounds(roundCount int, followerDuration, leaderDuration time.Duration) (count int) {
+	view := newRelayView("a", "b", "c")
+	for range roundCount {
+		selected, duration := s.selectReplicas(view, true, true), cmp.Or(followerDuration, time.Hour)
+		switch {
+		case !selected.omitsLeader:
+			count++
+			s.observeRound(min(duration, leaderDuration))
+			if followerDuration != 0 {
+				s.observeFollowers(duration, max(duration-leaderDuration, 0), true)
+			}
+		case duration > selected.timeout:
+			s.observeFollowerFailure()
+			s.observeRound(selected.timeout + leaderDuration)
+		default:
+			s.observeRound(duration)
+			s.observeFollowers(duration, 0, false)
+		}
 	}
-	require.Equal(t, minFollowerStreak+9, leaderCount)
-	selector.observeRound(true, false, duration)
-	selected := selector.selectReplicas(view, true, true)
-	require.Equal(t, []string{"b", "c"}, selected.names)
-	require.InDelta(t, lateFactor*duration+lateMargin, selected.timeout, float64(time.Microsecond))
+	return count
+}
+
+func TestBusyRelayAsksLeaderOnlyWhileThatSavesTime(t *testing.T) {
+	const roundCount, fast, slow = 10 * leaderSampleCount, 4 * time.Millisecond, 50 * time.Millisecond
+	var selector replicaSelector
+	view := newRelayView("a", "b", "c")
+	require.Len(t, selector.selectReplicas(view, false, true).names, 3, "before any follower has confirmed a round")
+	require.Equal(t, 11, selector.countLeaderRounds(roundCount, fast, 2*fast))
 	require.Len(t, selector.selectReplicas(view, true, false).names, 3, "a relay that is not busy")
 	require.Equal(t, []string{"b", "c"}, selector.selectReplicas(view, false, false).names)
-
-	selector.observeRound(true, true, duration)
-	require.Len(t, selector.selectReplicas(view, true, true).names, 3)
-	require.Len(t, selector.selectReplicas(view, false, true).names, 3)
+	for _, followerDuration := range []time.Duration{slow, 0} {
+		require.GreaterOrEqual(t, selector.countLeaderRounds(roundCount, followerDuration, 2*fast), roundCount-5)
+		require.Len(t, selector.selectReplicas(view, false, true).names, 3)
+		selector.countLeaderRounds(roundCount, fast, 2*fast)
+		require.Equal(t, 10, selector.countLeaderRounds(roundCount, fast, 2*fast))
+	}
+	// In an overload all replicas are slow, and a round is not repeated.
+	selector.countLeaderRounds(roundCount, slow, slow)
+	require.Equal(t, 10, selector.countLeaderRounds(roundCount, slow, slow))
+	require.Greater(t, selector.selectReplicas(view, true, true).timeout, slow)
 }
 
 func TestFiveReplicasRelyOnTheLeader(t *testing.T) {
 	var selector replicaSelector
 	names := []string{"a", "b", "c", "d", "e"}
-	require.Equal(t, selection{mode: consensus.ReadConfirmedByLeader, names: names},
+	require.Equal(t, selection{mode: consensus.ReadConfirmedByLeader, names: names, timeout: probeTimeout},
 		selector.selectReplicas(newRelayView(names...), true, true))
-	require.Equal(t, selection{mode: consensus.ReadUnconfirmed, names: names[:1]},
+	require.Equal(t, selection{mode: consensus.ReadUnconfirmed, names: names[:1], timeout: probeTimeout},
 		selector.selectReplicas(newRelayView(names...), false, true))
 }

@@ -13,14 +13,20 @@ func (h Head) Excludes(sequence, version uint64) bool {
 	return sequence >= h.Sequence && version < h.Version
 }
 
-// NotifyHead calls done with the last batch at or below logIndex, once that index is applied.
+// NotifyHead calls done with the last batch at or below logIndex, once that index is applied. After a wait it does so on a
+// new goroutine, because every commit would wait for work on that of Apply.
 func (r *Replica) NotifyHead(logIndex uint64, done func(Head, error)) {
-	r.applied.NotifyAt(logIndex, timing.AttemptTimeout, func(err error) {
+	finish := func(err error) {
 		if err == nil {
 			err = r.checkVerified(r.appliedTerm.Load())
 		}
 		done(r.GetHead(logIndex), err)
-	})
+	}
+	if r.applied.GetValue() >= logIndex {
+		finish(nil)
+		return
+	}
+	r.applied.NotifyAt(logIndex, timing.AttemptTimeout, func(err error) { go finish(err) })
 }
 
 // GetHead returns the last batch at or below logIndex, or a later one if that was truncated.

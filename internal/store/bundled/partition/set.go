@@ -184,7 +184,7 @@ func (s *Set) openReplica(ctx context.Context, partition uint32, layout *cluster
 		StateMachine: local,
 		// The freshness barrier of protocol version 5 needs the leader of partition 0 to know of each commit first.
 		HasPairCommit: func() bool {
-			return partition != 0 || (store.HasMajorityReads && s.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion6)
+			return partition != 0 || s.config.Endpoint.GetClusterVersion() >= wire.ClusterVersion6
 		},
 		RefusesLoss: partition != 0,
 		// The commit log reveals what any other partition lacks.

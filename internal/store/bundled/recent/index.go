@@ -115,10 +115,11 @@ func isKeyWrite(write *store.Write) bool {
 }
 
 // Add appends a committed batch, and evicts the oldest ones to make room. It does not retain changes. A batch that
-// does not continue x, belongs to a restore or does not fit becomes the floor instead.
+// does not continue x, belongs to a restore or does not fit becomes the floor instead. One goroutine at a time may call it.
 func (x *Index) Add(changes *store.Changes) {
 	batch := changes.Batch
 	added := &indexedBatch{Head: partition.Head{Sequence: batch.Sequence, Version: batch.LastVersion}, horizon: batch.Horizon}
+	x.hashChanges(changes)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	last := x.getLast()
@@ -145,8 +146,8 @@ func (b *indexedBatch) setRanges(changes *store.Changes) bool {
 
 func (x *Index) evictBatch() { x.batches[0], x.batches = nil, x.batches[1:] }
 
-// addChanges returns false if changes do not fit.
-func (x *Index) addChanges(added *indexedBatch, changes *store.Changes) bool {
+// hashChanges sets x.hashes. It needs no lock, because only Add writes those and the buckets.
+func (x *Index) hashChanges(changes *store.Changes) {
 	x.hashes = x.hashes[:0]
 	for index := range changes.Writes {
 		x.hashes = binary.LittleEndian.AppendUint32(x.hashes, hashKey(changes.Writes[index].Key))
@@ -155,6 +156,10 @@ func (x *Index) addChanges(added *indexedBatch, changes *store.Changes) bool {
 		x.hashes = binary.LittleEndian.AppendUint32(x.hashes, hashID(record[:len(txn.ID{})]))
 	}
 	x.loadBuckets(x.hashes)
+}
+
+// addChanges follows hashChanges. It returns false if changes do not fit.
+func (x *Index) addChanges(added *indexedBatch, changes *store.Changes) bool {
 	getHash := func(index int) uint32 { return binary.LittleEndian.Uint32(x.hashes[index*hashBytes:]) }
 	batchStart := x.endPosition
 	for index := range changes.Writes {
@@ -179,6 +184,17 @@ func (x *Index) addChanges(added *indexedBatch, changes *store.Changes) bool {
 func (x *Index) loadBuckets(hashes []byte) (sum uint32) {
 	for ; len(hashes) >= hashBytes; hashes = hashes[hashBytes:] {
 		sum += x.getBucket(binary.LittleEndian.Uint32(hashes)).hash
+	}
+	return sum
+}
+
+// loadSlots is loadBuckets for the first slot of each bucket, unless that is before start.
+//
+//go:noinline
+func (x *Index) loadSlots(hashes []byte, start uint64) (sum uint32) {
+	for ; len(hashes) >= hashBytes; hashes = hashes[hashBytes:] {
+		// Without a branch, a misprediction cannot keep the misses from overlapping.
+		sum += x.getSlot(max(x.getBucket(binary.LittleEndian.Uint32(hashes)).position, start)).hash
 	}
 	return sum
 }

@@ -82,6 +82,7 @@ func (l *lookup) appendAnswer(buffer []byte, query *decodedQuery) []byte {
 	batches := l.covered[first : last+1]
 	l.writes = l.writes[:0]
 	l.loadBuckets(query.hashes)
+	l.loadSlots(query.hashes, batches[0].endPosition)
 	for hashes := query.hashes; len(hashes) > 0; hashes = hashes[hashBytes:] {
 		if !l.emitKeyWrites(binary.LittleEndian.Uint32(hashes), batches[0].endPosition, l.covered[last].endPosition) {
 			return buffer
