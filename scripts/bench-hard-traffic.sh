@@ -15,10 +15,12 @@ declare -A flags_by_case=(
   [hot-key]="$hot_key --rate 1000"
   [hot-key-flood]="$hot_key --rate 20000"
   [hot-key-dial]="$hot_key --rate 1500 --transport dial"
+  [hot-key-sparse]="$hot_key --rate 50 --warmup 1s"
+  [hot-key-sparse-beside-trades]="$hot_key --rate 1000 --unrelated-percent 95 --players 20000 --warmup 1s"
   [online]="$cold --rate 10000 --unrelated-percent 100"
   [offline]="$cold --rate 13000 --unrelated-percent 77"
   [conditions]="--workload conditions --nodes 12 --players 200000 --rate 60000 $short"
-  [ledger]="--workload ledger --nodes 400 --relays 8 --players 2000 --rate 100000 $short"
+  [ledger]="--workload ledger --nodes 400 --relays 8 --players 2000 --rate 100000,200000 $short --warmup 1s --duration 3s"
   [no-scripts]="$relays --workload ledger --rate 20000 --unrelated-percent 100"
   [scripts]="$relays --workload ledger --rate 40000 --unrelated-percent 50"
   [no-scripts-doubled]="$relays --workload ledger --rate 40000 --unrelated-percent 100"
@@ -28,11 +30,11 @@ cases=("$@")
 [ $# -gt 0 ] || mapfile -t cases < <(printf '%s\n' "${!flags_by_case[@]}" | sort)
 
 # shellcheck disable=SC2016 # These are variables of jq.
-summary='def ms: if . >= 60000 then "failed" else . * 10 | round / 10 end;
+summary='def ms: if . >= 60000 then "failed" else . * 100 | round / 100 end;
   def latency: "p50 \(.p50_ms | ms) p99 \(.p99_ms | ms)";
   .check as $check | .one_client_per_second as $one | (.steps // [.])[] | [
     $name, (select($check != "ok") | $check), "\(.committed_per_second | round)/s",
-    if $one then "one client \($one | round)/s" else .related // . | select(.p99_ms > 0) | latency end,
+    (select($one) | "one client \($one | round)/s"), (.related // . | select(.p99_ms > 0) | latency),
     (.unrelated // empty | "unrelated \(latency)"),
     (.events[0].trials[0].phases // empty | "stall \(map(.longest_stall_ms) | max | ms) refused \(map(.refused) | add)"),
     (.flood // empty | "job \(.goodput_mb_per_second | ms)MB/s"),
