@@ -131,6 +131,8 @@ func (m *Machine) shouldCut() bool {
 			m.hasReached(min(m.lastCut+txn.ProgressInterval, m.resolver.GetRetryDeadline(), expiryTime))
 	case m.isBacklogged || m.queue.entryCount >= m.config.Limits.BatchEntries:
 		return len(m.batches) < max(maxDepth, m.config.Depth)
+	case m.shouldKeepLosers():
+		return false
 	}
 	if !m.isSharded && m.resolvedCount < m.config.Depth && len(m.batches)-m.resolvedCount < m.config.Depth {
 		return true
