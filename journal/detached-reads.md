@@ -38,11 +38,21 @@ I expected to move the search of the window to another thread. A profile showed 
 and put into the cache, where it evicted another. But an entry with one missing condition pays the round trip anyway. So the store now looks up its further conditions, and only the first is cached.
 A hot set of keys still enters the cache, one key per transaction. The hashes moved to the decoder.
 
-SERIAL_TABLE
+`BenchmarkResolve/conditions`, in thousands of transactions per second of the serial stage, alternated on a busy machine: 105, 112 and 115 before, and 306, 288 and 359 after.
+The store answers that each key is absent, and its time is not counted. The 49,000 above were a whole cluster's, so they are not comparable.
 
 ## Results
 
-RESULTS
+One quiet VM with 32 cores and three stores. `scripts/bench-hard-traffic.sh seqkv online offline conditions`, alternated, in ms. `offline` adds 3,000 payments per second among 950,000 players to
+10,000 trades. Each store has 512 MiB for 1.2 GB of rows. That is milder than the case above, which had three times the players.
+
+| Code | Trades: p50; p99 | Payments: p50; p99 | `conditions` at 60,000 tx/s: p50; p99 |
+|---|---|---|---|
+| No payments, `0f200b56` | 2.4, 2.5, 2.7; 5.0, 6.2, 4.6 | | |
+| `1f26e116` | 3.8, 4.1, 3.9; 8.5, 7.7, 9.4 | 3.3, 3.6, 3.4; 8.1, 6.5, 8.1 | 4.3, 4.1, 4.3; 13.6, 36.9, 20.3 |
+| `0f200b56`, with the first version of the wait | 3.2, 3.3, 3.5; 5.9, 7.5, 6.9 | 4.6, 4.9, 5.5; 8.2, 15.1, 9.9 | 3.4, 3.7, 3.6; 14.8, 7.3, 8.9 |
+
+So the payments pay 1.3 to 2.1 ms for their resend. On PostgreSQL, one run each at 1,000 tx/s on three busy cores showed no gain: a read took 0.8 ms of a transaction's 20.
 
 ## What remains
 
