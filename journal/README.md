@@ -43,6 +43,8 @@ are in [docs/performance.md](../docs/performance.md).
 - [Contention stays on its key](contention.md)
 - [The serial stage](serial-stage.md)
 - [Scripts in the sequencer](scripts.md)
+- [An entry waits for its reads by itself](detached-reads.md)
+- [Jobs yield to players](jobs.md)
 - [The lease is two slots that any store process may time](lease-slots.md)
 - [Idempotency keys that hold ordinary data](idempotency-keys.md)
 - [Expiry](expiry.md)
