@@ -2401,8 +2401,10 @@ type FollowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stream starts with batch after_sequence + 1.
 	AfterSequence uint64 `protobuf:"varint,1,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For a stream of changes: the link is slow enough for compression to pay. A store may ignore it.
+	PrefersCompression bool `protobuf:"varint,70,opt,name=prefers_compression,json=prefersCompression,proto3" json:"prefers_compression,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FollowRequest) Reset() {
@@ -2440,6 +2442,13 @@ func (x *FollowRequest) GetAfterSequence() uint64 {
 		return x.AfterSequence
 	}
 	return 0
+}
+
+func (x *FollowRequest) GetPrefersCompression() bool {
+	if x != nil {
+		return x.PrefersCompression
+	}
+	return false
 }
 
 // ReadRequest reads keys, a range and outcomes from one snapshot. Without version and
@@ -3790,9 +3799,10 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\bslot_end\x18\x04 \x01(\x04R\aslotEnd\x12%\n" +
 	"\x0efirst_sequence\x18\x05 \x01(\x04R\rfirstSequence\x12\x14\n" +
 	"\x05items\x18\x06 \x01(\fR\x05items\x12#\n" +
-	"\ris_compressed\x18\a \x01(\bR\fisCompressed\"6\n" +
+	"\ris_compressed\x18\a \x01(\bR\fisCompressed\"g\n" +
 	"\rFollowRequest\x12%\n" +
-	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\xcd\x03\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12/\n" +
+	"\x13prefers_compression\x18F \x01(\bR\x12prefersCompression\"\xcd\x03\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12,\n" +
 	"\x04scan\x18\x02 \x01(\v2\x18.seqkv.wire.v1.ScanRangeR\x04scan\x12\x1f\n" +

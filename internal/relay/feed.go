@@ -18,6 +18,12 @@ func (s *session) handleChanges(frame wire.Frame) error {
 	}
 	s.isArchiver.Store(true)
 	return startStream(s, frame, func(ctx context.Context, emit func(*pb.ChangeBatch) error) error {
+		if request.PrefersCompression {
+			emit = func(batch *pb.ChangeBatch) error {
+				s.conn.SendCompressed(wire.Frame{Type: wire.TypeReply, RequestID: frame.RequestID}, batch)
+				return s.conn.WaitWritable(ctx)
+			}
+		}
 		return store.StreamChangeBatches(ctx, s.server.store, request.AfterSequence, emit)
 	})
 }

@@ -38,7 +38,7 @@ func Connect(ctx context.Context, identity *wire.Endpoint, clusterID string, add
 	defer cancel()
 	endpoint := &wire.Endpoint{Name: identity.Name, ClientTLS: identity.ClientTLS}
 	endpoint.SetClusterID(clusterID)
-	stores, err := client.Open(ctx, client.Config{Endpoint: endpoint, Addresses: addresses, AcceptsLag: true})
+	stores, err := client.Open(ctx, client.Config{Endpoint: endpoint, Addresses: addresses, AcceptsLag: true, IsInOtherRegion: true})
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ const anyPartition = store.MaxPartitions
 func (c *Client) FollowChanges(ctx context.Context, afterSequence uint64, emit func(*pb.ChangeBatch) error) error {
 	log := c.OpenLog()
 	defer log.Close()
-	request := &pb.FollowRequest{AfterSequence: afterSequence}
+	request := &pb.FollowRequest{AfterSequence: afterSequence, PrefersCompression: c.config.IsInOtherRegion}
 	var leading [][]byte
 	err := followStream(ctx, log, anyPartition, store.TypeChanges, request, func(batch *pb.ChangeBatch) error {
 		if int(batch.EventOffset) > len(leading) {

@@ -114,7 +114,7 @@ func runBenchmark(ctx context.Context) (err error) {
 		}
 		defer r.connection.Client.Close()
 	}
-	for _, measure := range []func() error{b.measureFollowing, b.measureOutage, b.measureRoleChanges} {
+	for _, measure := range []func() error{b.measureFollowing, b.measureOutage, b.raiseBuffers, b.measureOutage, b.measureRoleChanges} {
 		if err := measure(); err != nil {
 			return err
 		}
@@ -213,6 +213,19 @@ func (b *benchmark) measureFollowing() error {
 	return nil
 }
 
+// raiseBuffers lets a connection between the clusters have 32 MiB in flight.
+func (b *benchmark) raiseBuffers() error {
+	fmt.Println("with TCP buffers of up to 32 MiB:")
+	for _, host := range b.network {
+		const script = "for name in tcp_wmem tcp_rmem; do echo 4096 131072 33554432 > /proc/sys/net/ipv4/$name; done"
+		arguments := slices.Concat(host.Launcher, []string{"sh", "-ec", script})
+		if output, err := exec.CommandContext(b.ctx, arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+	}
+	return nil
+}
+
 // measureOutage restores the link once the next load has begun.
 func (b *benchmark) measureOutage() error {
 	if err := b.network.SetRegionsPartitioned(b.east.hosts, b.west.hosts, true); err != nil {
@@ -229,11 +242,17 @@ func (b *benchmark) measureOutage() error {
 	if err = errors.Join(err, b.network.SetRegionsPartitioned(b.east.hosts, b.west.hosts, false)); err != nil {
 		return err
 	}
+	healTime := time.Now()
+	for stale := before.Version; before.GetVersion() == stale && time.Since(healTime) < time.Minute; time.Sleep(10 * time.Millisecond) {
+		if before, err = b.west.connection.FetchState(b.ctx); err != nil {
+			return err
+		}
+	}
 	start := time.Now()
 	after, err := b.waitUntilFollowing(b.west)
 	if err == nil {
 		count, seconds := float64(after.Version-before.Version), time.Since(start).Seconds()
-		fmt.Printf("catch-up: %.0f versions in %.1f s, %.0f/s\n", count, seconds, count/seconds)
+		fmt.Printf("catch-up: after %.1f s, %.0f versions in %.1f s, %.0f/s\n", start.Sub(healTime).Seconds(), count, seconds, count/seconds)
 	}
 	return errors.Join(err, <-result)
 }
