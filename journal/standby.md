@@ -19,11 +19,14 @@ outcomes unchanged. So both clusters have the same snapshots and the same feed, 
 A batch above 4 MiB is divided between two transactions, so every state is one that the primary had. Four times a second
 the follower reports to the primary, which keeps its log from that position within its size limit, and renews its tenure
 if it advances. After 3 s without a renewal, any log replica that reaches the primary replaces it. What the primary's log
-no longer has comes from its archive, given `seqkv store --primary-archive`.
+no longer has comes from its archive, given `seqkv store --primary-archive`. The follower waits while the standby would
+refuse transactions, as on a full disk.
 
 **The copy** takes the rows in key order, in slices of about 30 s. Each slice is a bulk load from a snapshot of its own,
 to which the standby first advances the rows that it has. The primary's log must thus cover one slice, and a failure
-repeats one slice. Outcomes follow through the log, beside the feed.
+repeats one slice. Outcomes follow through the log, beside the feed. If the changes to the copied rows are gone, the copy
+starts again. A complete standby that is behind both the log and the archive stops and stays promotable, until an
+operator runs `start --copy-again`.
 
 | Step of a switch | On | Condition | If the command dies before it |
 |---|---|---|---|
@@ -70,17 +73,51 @@ Only the chosen ones were built, so the others have no numbers.
 - The standby kept the snapshots of its copy for 5 s. They have the primary's versions and only a part of the rows. The
   history checker showed the harmless half, `SNAPSHOT_UNKNOWN` for an expired version; a read at such a version would
   have missed rows. Each batch of the copy now discards the earlier snapshots.
+- The lag was the standby's time minus that of the primary's batch, so a clock that was 25 s ahead made a current standby
+  "behind". The position now has the difference of the clocks. A promotion uses it too, to expire IDs of a faster clock.
+- The first histogram of the delay had a median of 10 ms at 40 ms each way. A client's estimate of cluster time is a lower
+  bound, and lacks the way back of its heartbeat.
 
 ## Tests
 
 ```sh
 go test ./test -run 'Standby|DevStartsAPair'                                       # processes, at a round trip of 80 ms
-go test ./test -run StandbySwitches -switch-count 50 -switch-seed 2
+go test ./test -run StandbySwitches -switch-count 40 -switch-seed 2
 go test ./internal/simulation -run TestSimulation -layout standby -seed-count 12   # and -layout standby-sharded
 ```
 
 ## What remains
 
-- A new copy, for a standby that is behind both the log and the archive
-- The measurements at 60,000 tx/s
-- Public names, docs and a runbook
+Behavior:
+
+1. **A new copy that is automatic and leaves the old state promotable.** A bulk load needs an empty range, so
+   `--copy-again` deletes first. The plan: storage keeps its last consistent checkpoint across restarts, a promotion during
+   the copy is a batch that returns every copy to it, and moves of shards wait meanwhile. It needs twice the disk.
+2. **The copy at 2 TB.** One process loads all slices, and outcomes take one stream and the log: 72 hours at 60,000 tx/s
+   are about 700 GB. Share each slice among the stores with `bulkload.Part`, and stage outcomes as tables. The size of
+   slices has run only on megabytes. Copied rows are not in the standby's caches, and it does not know what the primary reads.
+3. **One connection carries the feed.** Catching up over a long link needs larger TCP buffers than the default, or several connections.
+4. **Clients of the network API** follow only through nodes that have both clusters. `Dial` and the libraries do not leave an
+   endpoint that answers `STANDBY`, and only Go knows that it had no effect. Long snapshots end at a switch.
+5. **A switch cannot be cancelled.** If the standby is lost after the fence, the primary needs a promotion, which loses nothing
+   but starts a new history. A deposed cluster cannot follow, and must be emptied.
+6. **A former primary is fenced only by its direct successor.** A switch to a third cluster before it returns forgets it. A node
+   that restarts and reaches only the former primary uses it.
+7. A promotion leaves the expiry clock behind by the outage, until `seqkv clock advance`, and an ID that was dated ahead can
+   get a second outcome, both as after a restore.
+8. `seqkv load` and `import --bulk` first name the standby's feed as a watch, and give the real reason only with `--interrupt-feeds`.
+
+Surface, once the commands are shown:
+
+9. `node.StandbyOptions` become fields of `seqkv.Config`; `seqkv.ErrStandby`; the lag as a field of `seqkv status`, which now
+   only warns from 5 s on; an alert on `seqkv_standby_lag_seconds`; the S3 flags for `--primary-archive`.
+10. Show `standby`, `dev --standby`, `node --standby-stores`, `--standby-relay` and `--accept-lag`, `backup --accept-lag` and
+    `store --primary-archive`. Write the docs, the changelog and the runbook. That must say that a primary which is only
+    cut off keeps committing, that both clusters need the same `--outcome-retention`, and that both get new binaries
+    before either is finalized.
+
+Tests:
+
+11. Promotions, steps of one cluster's clock, changes of topology and a second host relay in the simulation, and planted bugs.
+    A forced recovery on either side, `--standby-relay`, an archive in a bucket and two releases have not run at all.
+12. The goals on separate machines, and an outage of 10 minutes at 60,000 tx/s, which exceeds the log and needs the archive.

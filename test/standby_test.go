@@ -206,7 +206,42 @@ func TestStandbyRefusesWhatNeedsThePrimary(t *testing.T) {
 	p.requireEqualContent()
 }
 
-// The command dies just after the fence, which the test sends in its place.
+// fencePrimary does what a switch has done if its command dies just after the fence.
+func (p *clusterPair) fencePrimary() {
+	t := p.t
+	primary := p.connect(p.primary)
+	state, err := primary.FetchState(t.Context())
+	require.NoError(t, err)
+	_, err = primary.Client.OpenLog().Update(t.Context(), &pb.Update{
+		Kind:        pb.Update_KIND_REPLICATION,
+		Replication: &pb.ReplicationUpdate{Action: pb.ReplicationUpdate_ACTION_FENCE, Peer: state.Replication.Peer},
+	})
+	require.NoError(t, err)
+}
+
+// The standby is lost during a switch, before it has the last batch.
+func TestStandbyLossLeavesTheFencedPrimaryPromotable(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, singleStore, singleStore)
+	p.startStandby()
+	ctx, db := t.Context(), p.addPairedClients()[0].DB
+	p.waitUntilCaughtUp()
+	killStores(p.standby.Stores...)
+	last := requirePut(t, db, "key", "before")
+	p.fencePrimary()
+	_, err := runStandbyCommand(ctx, p.primary, "promote", "--accept-lost-commits")
+	require.NoError(t, err)
+	requirePut(t, db, "other", "after")
+	outcome, err := db.GetOutcome(ctx, last.ID)
+	require.NoError(t, err)
+	require.Equal(t, last, outcome)
+	p.restartStores(p.standby.Stores...)
+	p.waitForStatus(p.standby, func(status standby.Status) bool { return status.Role == "deposed" })
+	output, err := runStandbyCommand(ctx, p.standby, "lost-commits")
+	require.NoError(t, err)
+	require.Empty(t, output)
+}
+
 func TestStandbyCompletesAnAbandonedSwitch(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, singleStore, singleStore)
@@ -218,14 +253,7 @@ func TestStandbyCompletesAnAbandonedSwitch(t *testing.T) {
 	defer watcher.Close()
 	heal := p.cutLink()
 	before := requirePut(t, db, "key", "before")
-	primary := p.connect(p.primary)
-	state, err := primary.FetchState(t.Context())
-	require.NoError(t, err)
-	_, err = primary.Client.OpenLog().Update(t.Context(), &pb.Update{
-		Kind:        pb.Update_KIND_REPLICATION,
-		Replication: &pb.ReplicationUpdate{Action: pb.ReplicationUpdate_ACTION_FENCE, Peer: state.Replication.Peer},
-	})
-	require.NoError(t, err)
+	p.fencePrimary()
 	_, err = readItem(t.Context(), former, "key")
 	require.ErrorIs(t, err, txn.ErrStandby)
 	status, err := fetchStandbyStatus(t.Context(), p.standby)
