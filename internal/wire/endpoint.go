@@ -22,6 +22,7 @@ import (
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/timing"
+	"github.com/seqkv/seqkv/internal/tlsgate"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -215,6 +216,7 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) {
 	defer handlers.Wait()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	var connectionCount, handshakeCount atomic.Int32
+	var gate tlsgate.Gate
 	for {
 		raw, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -239,7 +241,7 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) {
 			socket := newSocket(raw)
 			var stream net.Conn = socket
 			if e.ServerTLS != nil {
-				stream = tls.Server(socket, e.ServerTLS)
+				stream = tls.Server(gate.WrapConn(socket), e.ServerTLS)
 			}
 			conn := newConn(socket, stream)
 			defer conn.Close()
