@@ -78,9 +78,12 @@ func (r *Router) Read(ctx context.Context, requests []*pb.ReadRequest) []*pb.Rea
 func (r *Router) askLogAndCopies(
 	ctx context.Context, table *routingTable, early *earlyReads, known partition.Head, isFresh bool,
 ) (partition.Head, error) {
-	if !isFresh && len(early.queries) == 0 {
-		r.executeParts(ctx, table, early.parts)
-		return partition.Head{}, nil
+	// Local copies answer at once, and often have a known snapshot already.
+	readsCopiesFirst := !isFresh && (len(early.queries) == 0 || table.isLocal)
+	if readsCopiesFirst {
+		if r.executeParts(ctx, table, early.parts); !slices.ContainsFunc(early.parts, (*readPart).isBehind) {
+			return partition.Head{}, nil
+		}
 	}
 	round, answerIndex, err := r.config.Barrier.Start(barrier.Request{
 		IsFresh: isFresh, MinSequence: known.Sequence, Queries: early.queries,
@@ -90,7 +93,9 @@ func (r *Router) askLogAndCopies(
 		roundDone = round.Done()
 	}
 	// Even without a quorum, a copy can answer for a snapshot that it has applied.
-	r.executePartsBeside(ctx, table, early.parts, roundDone)
+	if !readsCopiesFirst {
+		r.executePartsBeside(ctx, table, early.parts, roundDone)
+	}
 	if err != nil || (!isFresh && !slices.ContainsFunc(early.parts, (*readPart).isBehind)) {
 		return partition.Head{}, err
 	}
