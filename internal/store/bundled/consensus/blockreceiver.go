@@ -3,6 +3,7 @@ package consensus
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb"
 )
@@ -42,6 +43,8 @@ type sourceScore struct {
 type heldMessage struct {
 	message *logpb.Message
 	tick    int64
+	// arrivalTime is only for the metric.
+	arrivalTime time.Time
 }
 
 // blockReceiver is the part of a follower that restores entries from references.
@@ -108,7 +111,7 @@ func (r *replica) holdForBlocks(address string, message *logpb.Message) bool {
 	if address != r.heldAddress || len(r.held) >= maxQueuedMessages {
 		r.held, r.heldAddress = nil, address
 	}
-	r.held = append(r.held, heldMessage{message: message, tick: r.now})
+	r.held = append(r.held, heldMessage{message: message, tick: r.now, arrivalTime: time.Now()})
 	if len(missing) > 0 {
 		blockFetches.Add(float64(len(missing)))
 		r.send(address, &logpb.Message{Kind: logpb.Kind_KIND_FETCH_BLOCKS, MissingBlocks: missing})
@@ -162,6 +165,7 @@ func (r *replica) releaseHeldMessages() {
 				return
 			}
 		}
+		blockWaitDuration.Observe(time.Since(r.held[0].arrivalTime).Seconds())
 		r.held[0], r.held = heldMessage{}, r.held[1:]
 		r.handleMessage(r.heldAddress, message)
 		r.advance()

@@ -31,6 +31,8 @@ var (
 		"Entries that this follower had from their relay when the leader's reference arrived.")
 	blockFetches = metrics.NewCounter("seqkv_log_block_fetches_total",
 		"Entries that this follower has asked the leader for, because it had only the reference.")
+	blockWaitDuration = metrics.NewDurationHistogram("seqkv_log_block_wait_seconds",
+		"Time for which this follower has held an append, because it or an earlier one lacked a block.")
 	referencedBytes = metrics.NewCounter("seqkv_log_referenced_bytes_total",
 		"Bytes of entries that this leader has replaced by references, over all followers.")
 	appendedBytes = metrics.NewCounter("seqkv_log_sent_entry_bytes_total",
