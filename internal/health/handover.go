@@ -26,9 +26,15 @@ type Candidate struct {
 // isSlowerThan reports whether c has a clearly longer delay than other, is throttled, or with countsSustained is
 // disadvantaged. None of that counts if other has a clearly longer delay or is throttled.
 func (c Candidate) isSlowerThan(other Candidate, countsSustained bool) bool {
-	return (IsSlower(c.Delay, other.Delay) || c.CPUShares.isThrottledAgainst(other.CPUShares) ||
-		(countsSustained && c.CPUShares.isDisadvantagedAgainst(other.CPUShares))) &&
-		!IsSlower(other.Delay, c.Delay) && !other.CPUShares.isThrottledAgainst(c.CPUShares)
+	switch {
+	case other.CPUShares.isThrottledAgainst(c.CPUShares):
+		return false
+	case IsSlower(c.Delay, other.Delay):
+		return true
+	default:
+		return !IsSlower(other.Delay, c.Delay) && (c.CPUShares.isThrottledAgainst(other.CPUShares) ||
+			(countsSustained && c.CPUShares.isDisadvantagedAgainst(other.CPUShares)))
+	}
 }
 
 // IsDisadvantagedAgainst reports whether a Handover could move a role from c to other.
