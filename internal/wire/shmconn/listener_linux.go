@@ -22,6 +22,12 @@ type listener struct{ *net.UnixListener }
 
 // Listen returns a listener whose connections are of type *Conn.
 func Listen(name string) (net.Listener, error) {
+	// Where a sandbox forbids this, clients must find no listener.
+	memory, err := createMemory()
+	if err != nil {
+		return nil, err
+	}
+	closeDescriptors(memory)
 	sockets, err := net.ListenUnix("unix", &net.UnixAddr{Name: namePrefix + name})
 	if err != nil {
 		return nil, err
@@ -53,20 +59,28 @@ func (l listener) Accept() (net.Conn, error) {
 	}
 }
 
+func createMemory() (int, error) {
+	memory, err := unix.MemfdCreate("seqkv-shmconn", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err == nil {
+		if err = unix.Ftruncate(memory, mappingBytes); err == nil {
+			// An access beyond the end of a file would crash the process.
+			_, err = unix.FcntlInt(uintptr(memory), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK|unix.F_SEAL_GROW|unix.F_SEAL_SEAL)
+		}
+		if err == nil {
+			return memory, nil
+		}
+		closeDescriptors(memory)
+	}
+	return 0, fmt.Errorf("create shared memory of %d bytes: %w", mappingBytes, err)
+}
+
 // shareMemory creates a connection, and sends its other end to client. That does not block, because client is new.
 func shareMemory(client *net.UnixConn) (*Conn, error) {
-	memory, err := unix.MemfdCreate("seqkv-shmconn", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	memory, err := createMemory()
 	if err != nil {
-		return nil, fmt.Errorf("memfd_create: %w", err)
+		return nil, err
 	}
 	defer closeDescriptors(memory)
-	if err := unix.Ftruncate(memory, mappingBytes); err != nil {
-		return nil, fmt.Errorf("resize shared memory: %w", err)
-	}
-	// An access beyond the end of a file would crash the process.
-	if _, err := unix.FcntlInt(uintptr(memory), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK|unix.F_SEAL_GROW); err != nil {
-		return nil, fmt.Errorf("seal shared memory: %w", err)
-	}
 	var ownSockets, clientSockets []int
 	for range 2 {
 		pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
