@@ -86,6 +86,7 @@ type Replica struct {
 	// isDrainedEarly says that the last batch that this replica appended had a guard. Nothing then waits for the
 	// sync of an entry but its batch.
 	isDrainedEarly bool
+	addFree        addFreeRange
 	// openSeriesTerm is the term of the last applied fragment, or zero if its assembly has followed.
 	openSeriesTerm uint64
 	// logBytes is the total weight of the applied records, from an arbitrary origin.
@@ -311,7 +312,7 @@ func (r *Replica) propose(data, expanded record, copies *consensus.Copies, done 
 		}
 	}
 	if expanded.getKind() == recordEntries {
-		propose = r.newBlockProposer(expanded, copies)
+		propose = r.trackAdds(expanded, r.newBlockProposer(expanded, copies))
 	} else if guard := batch.GetGuard(); guard != nil {
 		propose = func(data []byte) (uint64, uint64, error) { return r.Log.ProposeAfter(data, guard.Index, guard.Term) }
 	}
