@@ -76,4 +76,6 @@ Two rules combined. A follower that has been off the CPU for a few milliseconds 
 | The misses of one tick count once, and a hit of a late relay counts as much as a miss | Counting only a miss that the fetch wins would leave a relay whose link is slower by less than a round trip undetected, and it would delay every commit. Not skipping a follower for lateness would send it each byte twice while its link is the problem. |
 | The leader keeps a reference for 1.5 s instead of 0.1 to 0.2, and an append that waits for the follower's window counts as referenced | The window of 8 MiB is 100 ms at the target's rate, and the slowest follower on separate machines had a p99 sync of 104 ms. Each such sync would have moved it to whole entries for a second. This one was found by reading, and only the simulation of the log shows it. |
 
+At 140,000 tx/s the leader then still sent 22% of the bytes, and the followers missed 4 and 8% of the blocks, so a relay now skips a follower for 200 ms instead of 1 s. A miss holds all later appends of that follower. On one saturated machine that took 0.35 ms on average, and `seqkv_log_block_wait_seconds` now measures it.
+
 With the first change alone, on four cores of a busy machine (6 stores, one relay, 10,000 tx/s, one run each), the leader sent 311 bytes per transaction instead of 1,110. A follower that is further behind, or whose link from the relays has a backlog, still costs the leader the bytes of all entries once. Throttling that would keep the group without a spare voter for longer.

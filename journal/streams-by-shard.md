@@ -50,6 +50,34 @@ The three replicas together send half the bytes and take a sixth less CPU. The f
 changes, about 450 bytes, because the script counts only the sockets that are open at the end, and a new plan closes a stream. What the
 leader still sends is whole entries, which [a later change](multicast.md#the-references-were-mostly-unused) removed.
 
+## On separate machines
+
+One run each. The machines' noise is larger than these differences in latency.
+
+| Run | Result |
+|---|---|
+| 60,000 tx/s, 12 stores, forwarding on and off | p50 25.7 and 23.4 ms, p99 168 and 139. The followers sent 2.9 and 6.9 GB, including the load of the players. 0.47 and 0.23% of the parts of reads were repeated. |
+| 140,000 tx/s, 24 stores, `19a9d8a9` | All committed. One follower sent 107 MB/s of streams and the other 14, about twice one copy of the changes. Each store had up to 41 timeouts of forwarders, and at the end five had a penalty above 50%. |
+| 180,000 tx/s | 166,000 committed. One follower sent all streams, 110 MB/s. It was also the sequencer's standby, and fell behind. |
+
+The streams were meant to be spread over both followers, but avoided a store with a penalty, as did the choice of a forwarder. One
+millisecond of delay causes a penalty, which is the likely reason for both the imbalance and the doubled bytes. Now only a delay of
+20 ms counts. And the streams no longer try to spread: each follower splits every batch however few shards it sends, which took half a
+core at the target, and the standby takes 0.7. So the follower without the standby serves them all. That leaves the standby's link quiet
+for the commits, which need only one follower, and gives all stores the same rounds.
+
+Other steps that those profiles showed, on the leader at 180,000 tx/s:
+
+| Step | Share of one core | Change |
+|---|---|---|
+| Buckets of the index of recent writes | 21% to add, 31% to answer, in cache misses | Their loads are issued together. In `BenchmarkColdIndex`, a write takes 109, 117 and 137 ns instead of 286, 286 and 297, and a read 821, 914 and 954 ns instead of 1,320, 1,666 and 1,692. `BenchmarkIndex`, whose buckets stay in the cache, shows no difference. |
+| Summaries | 29%, on the one goroutine that feeds the sequencer | A chunk is divided among up to four goroutines. Not measured alone. |
+| The check of the results of adds | 14%, or 1 ms of each commit | Entries are scanned on arrival. The CPU is the same, but no commit waits for it. |
+
+Forwarding stays on at 60,000 tx/s, although that one pair of runs was slower with it. If more pairs confirm that, the default of
+`--forward-rate` should rise. The repeated reads are not explained. A hedge to a copy that is further behind than the first choice is
+one cause, and a margin of 32 batches in the query would remove it, but hosts without any hedge had four times as many too.
+
 ## Smaller entries
 
 Not done, because little is left. A trade has about 830 bytes, and 450 [compressed](compression.md). Its values are random in half
