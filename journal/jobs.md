@@ -43,6 +43,16 @@ One quiet VM with 32 cores, three stores, 10,000 trades per second and 64 client
 
 So trades have 1.6, 1.5 and 1.2 times their p99, and the job keeps 13 to 37% of its rate. Each run measured the sixth to the tenth second, which can include probes. On three cores of a busy machine, one run had 2.8 times the p99.
 
+Other layouts ran once each on three busy cores, with 1,000 trades per second and 16 clients. Values are p50 and p99 in ms.
+
+| Layout | No job | Before | With the pause | Job, MB/s |
+|---|---|---|---|---|
+| Four stores, two relays | 4.0, 31 | 52, 131 | 5.8, 25 | 9.8, then 1.6 |
+| `Dial` | 3.3, 12 | 39, 132 | 4.6, 18 | 12.7, then 1.8 |
+| PostgreSQL | 30, 120 | 406, 1,501 | 88, 261 | 3.8, then 0.3 |
+
+On PostgreSQL the job was at the limit of its pause.
+
 ## What remains
 
 - A job that never waits for its outcomes is limited only by the windows, as before.
