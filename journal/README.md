@@ -75,6 +75,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [Partitions, barriers and the commit log on networked machines](scale-out.md)
 - [Hops and packets of a sharded transaction](sharded-reads.md)
 - [Recent writes from the log](recent-writes.md)
+- [Any majority confirms reads and releases verdicts](any-majority.md)
 - [Copying a shard while the log runs](shard-copies.md)
 - [The cost of a shard copy](copy-cost.md)
 - [Streams to storage by shard](streams-by-shard.md)
