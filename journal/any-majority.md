@@ -73,7 +73,8 @@ delay-store-follower,delay-store-copy`, p99 in ms of three alternated runs:
 | `d1b57e16` | 30, 60, 34 | **44, 75, 50** | 27, 60, 29 | 26, 39, 36 | 25, 41, 31 |
 
 The first second beside a slow follower misses 1.25 times the p99 in two runs. It has 600 transactions, so its p99 is the sixth
-slowest. The reads of the 10 to 20 ms before the exclusion take two more hops.
+slowest. The reads of the 10 to 20 ms before the exclusion take two more hops. In a further run with four such faults, their first
+seconds had 48, 33, 31 and 42 ms, and the other 28 seconds 28 to 46. So this machine cannot show whether the goal is met.
 
 ## On separate machines
 

@@ -117,4 +117,4 @@ What stands in the way is that every read waits for that one machine.
 - **Larger chunks for storage.** They stay at 10 ms. With 24 stores that is 800 chunks per second and log replica, beside
   6,000 probes. Each read that must wait for its copy would wait longer, and a scan costs a search per batch of lag.
 - **Several partitions at a high rate.** The leader's input grows by the writes of the other partitions.
-- **Followers that answer queries.** `Indexer` starts wherever it is asked, and `castVote` would pass it their queries.
+- **Followers that answer queries.** They [came later](any-majority.md).
