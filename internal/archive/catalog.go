@@ -202,6 +202,11 @@ func (c *catalog) raiseHead(position Position) {
 	}
 }
 
+func hasName(sorted []string, name string) bool {
+	_, isFound := slices.BinarySearch(sorted, name)
+	return isFound
+}
+
 func (r *repository) loadBases(ctx context.Context, c *catalog) error {
 	names, err := r.objects.List(ctx, baseDirectory, "")
 	if err != nil {
@@ -209,10 +214,7 @@ func (r *repository) loadBases(ctx context.Context, c *catalog) error {
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return !baseObjectPattern.MatchString(name) })
 	slices.Sort(names)
-	hasObject := func(name string) bool {
-		_, isFound := slices.BinarySearch(names, name)
-		return isFound
-	}
+	hasObject := func(name string) bool { return hasName(names, name) }
 	for _, name := range names {
 		directory, file := path.Dir(name), path.Base(name)
 		c.baseObjects[directory] = append(c.baseObjects[directory], name)
@@ -222,8 +224,18 @@ func (r *repository) loadBases(ctx context.Context, c *catalog) error {
 		}
 		base := &manifest{name: name}
 		err := r.getListedManifest(ctx, base)
-		if index := slices.IndexFunc(base.Parts, func(part string) bool { return !hasObject(part) }); index >= 0 {
-			err = newDamageError(base.Parts[index], fs.ErrNotExist)
+		missing := slices.DeleteFunc(slices.Clone(base.Parts), hasObject)
+		if len(missing) > 0 && !isManifest(name) {
+			// The progress of a running base can be later than the listing.
+			later, err := r.objects.List(ctx, directory, "")
+			if err != nil {
+				return err
+			}
+			slices.Sort(later)
+			missing = slices.DeleteFunc(missing, func(part string) bool { return hasName(later, part) })
+		}
+		if len(missing) > 0 {
+			err = newDamageError(missing[0], fs.ErrNotExist)
 		}
 		switch {
 		case errors.Is(err, ErrDamaged):

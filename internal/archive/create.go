@@ -27,7 +27,9 @@ const (
 	DefaultBytesPerSecond = 32 << 20
 	// syncIntervalBytes keeps each sync short, because a store may share the disk.
 	syncIntervalBytes = 4 << 20
-	rateBurstBytes    = 1 << 20
+	// maxUnsyncedBytes are written during one sync, which matters only at a high rate.
+	maxUnsyncedBytes = 32 << 20
+	rateBurstBytes   = 1 << 20
 	// maxBackupAttempts lets a backup find two faulty copies.
 	maxBackupAttempts = 3
 )
@@ -99,7 +101,8 @@ func replaceFile(path string, original *os.File, write func(io.Writer) error) (e
 			return err
 		}
 	}
-	if err := write(&syncingWriter{file: file}); err != nil {
+	output := &syncingWriter{file: file}
+	if err := errors.Join(write(output), output.waitForSync()); err != nil {
 		return err
 	}
 	if err := file.Sync(); err != nil {
@@ -127,18 +130,36 @@ func renameDurably(fileSystem vfs.FS, path string, rename func() error) error {
 	return nil
 }
 
+// syncingWriter syncs its file in the background, one call at a time.
 type syncingWriter struct {
-	file          *os.File
+	file *os.File
+	// unsyncedBytes were written since the last sync began.
 	unsyncedBytes int
+	// syncResult is nil unless a sync has begun whose result has not been taken.
+	syncResult chan error
 }
 
 func (w *syncingWriter) Write(data []byte) (int, error) {
 	count, err := w.file.Write(data)
 	w.unsyncedBytes += count
-	if err == nil && w.unsyncedBytes >= syncIntervalBytes {
-		w.unsyncedBytes, err = 0, w.file.Sync()
+	isSyncing := w.syncResult != nil && len(w.syncResult) == 0
+	if err != nil || w.unsyncedBytes < syncIntervalBytes || (isSyncing && w.unsyncedBytes < maxUnsyncedBytes) {
+		return count, err
+	} else if err := w.waitForSync(); err != nil {
+		return count, err
 	}
-	return count, err
+	result := make(chan error, 1)
+	w.unsyncedBytes, w.syncResult = 0, result
+	go func() { result <- w.file.Sync() }()
+	return count, nil
+}
+
+// waitForSync returns the error of the last sync, which a later one would not repeat.
+func (w *syncingWriter) waitForSync() (err error) {
+	if w.syncResult != nil {
+		err, w.syncResult = <-w.syncResult, nil
+	}
+	return err
 }
 
 // Write writes a backup of source to output. After an error the output lacks the end marker.
