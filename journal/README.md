@@ -23,6 +23,8 @@ are in [docs/performance.md](../docs/performance.md).
 - [Cluster version 3 without protocol version 3](cluster-version-3.md)
 - [One home link per node, verified instead of hedged](home-link.md)
 - [The relay on the game's host](host-relay.md)
+- [Shared memory between nodes and their relay](shared-memory.md)
+- [The CPU of a game host, and the highest rate on one machine](host-cpu.md)
 - [A paced poll loop for the connections of nodes](poll-loop.md)
 - [Wake-ups and run queues with 400 node processes](wake-ups.md)
 - [Congestion collapse, and admission control](congestion.md)
