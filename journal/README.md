@@ -108,7 +108,9 @@ are in [docs/performance.md](../docs/performance.md).
 - [Erasure](erasure.md)
 - [Long snapshots](long-snapshots.md)
 - [Backup and restore](backup.md)
+- [Backups, bases and restores in parallel](parallel-backup.md)
 - [Bulk data bypasses the log](bulk-loads.md)
+- [Rehearsal of the run on 2 TB](rehearsal-2tb.md)
 - [A standby cluster](standby.md)
 
 ## PostgreSQL

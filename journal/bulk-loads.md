@@ -54,5 +54,5 @@ A store writes 0.54 bytes per byte of rows, which is its tables once. At that ra
 
 - `import --bulk` refuses deadlines. The stores drop index entries up to the last expiry, so a key whose deadline passes during the load would never expire. A restore has them, because nothing expires before it ends.
 - Unsorted input is refused, not sorted.
-- A restore has no `--part`. Each process would have to read everything to find the key range of each frame or part, so the backup and the manifest need an index first. Its outcomes still go through the log.
-- Backups, bases and the replay of the archive's log are as serial as before.
+
+[Backups, bases and restores in parallel](parallel-backup.md) continues this.
