@@ -26,7 +26,7 @@ tx/s per node. No single part is worth more than a tenth.
 |---|---|---|
 | [Shared memory](shared-memory.md) | Nodes 169 to 145, relay 74 to 71 | Yes |
 | One grouper for reads, reused buffers for blocks, and no copy of a single shard's values | Small machine: relay 73, 70, 70 to 63, 72, 66, inside the noise. Over a network each read has its own call while fewer than 128 are in progress, which spares a cold one its second round trip. That was not timed. | Yes |
-| Frames to a copy use the wait for the log, a read wakes once, and rounds are 800 µs | Emulated host: relay 179, 172, 178 to 170, 162, 170. The emulation has no such wait, because its log is as fast as its copies. Real hosts had 10 ms against 3, but no comparable run since. In an overload at 5,000 tx/s their relays took 82 to 129 µs. | Yes |
+| Frames to a copy use the wait for the log, a read wakes once, and rounds are 800 µs | Emulated host: relay 179, 172, 178 to 170, 162, 170. The emulation has no such wait, because its log is as fast as its copies. Real hosts had 10 ms against 3, but no run of the same size since. With these changes and 3,900 tx/s, the relays of 32 other hosts took 110 to 160 µs, with a median of 139. | Yes |
 | GOMAXPROCS 3, 2 and 1 for the relay | Emulated host: 271 and 278, 240 and 237, 181 and 185. One thread raised p50 from 13.5 to 14.1 ms, and was 60% busy. | The floor is now 2. One thread would saturate on a host that loses half of its CPU, unnoticed by a governor that reads CPU time. |
 | A node reads its wake-ups only every 16th time | 1% and 5% of its CPU | No. It could miss the relay's exit. |
 | No timer per request, as a bound | 7% and 5%, mostly the runtime's monitor thread | No. Those timers detect a paused relay. |
