@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// maxRoundEntryBytes is the size of entries after which a round takes no more.
-	maxRoundEntryBytes = 6 * store.MaxChunkBytes
+	// maxRoundEntryBytes is the size of entries after which a round takes no more. A round of a backlog has the lower
+	// limit, because its receiver is slower than the stream and so retains many.
+	maxRoundEntryBytes   = 6 * store.MaxChunkBytes
+	maxBacklogEntryBytes = 2 * store.MaxChunkBytes
 	// maxRoundMemoryBytes is the result of store.Changes.GetMemoryBytes after which a round takes no further batch. A
 	// batch with more than maxSplitMemoryBytes, or with range deletes of more than maxRangeParts parts, is sent whole.
 	maxRoundMemoryBytes = 16 << 20
@@ -39,16 +41,17 @@ type round struct {
 
 // splitChunk replaces the batches of chunk, which local has, by those of a leading part without their results, and sets
 // chunk.Shards to their changes in the shards of layout that overlap extents. It returns the size of those before
-// compression. A batch stays whole if it is too large or has entries of another partition.
+// compression. A batch stays whole if it exceeds maxEntryBytes or has entries of another partition.
 func splitChunk(
 	ctx context.Context, local batchLog, chunk *pb.Chunk, layout *clusterpb.Topology, extents topology.ExtentSet,
+	maxEntryBytes int,
 ) (byteCount int, err error) {
 	r := round{encoded: chunk.Entries}
 	if r.batches, err = parseBatches(chunk); err != nil {
 		return 0, err
 	}
 	var batchCount int
-	if r.entries, batchCount = readEntries(ctx, local, r.batches, maxRoundEntryBytes); batchCount == 0 {
+	if r.entries, batchCount = readEntries(ctx, local, r.batches, maxEntryBytes); batchCount == 0 {
 		chunk.Entries = chunk.Entries[:1]
 		return 0, nil
 	}

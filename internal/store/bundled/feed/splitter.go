@@ -16,7 +16,7 @@ import (
 const (
 	// splitRetention limits the age of the shared rounds. A stream that is further behind makes its own.
 	splitRetention = 500 * time.Millisecond
-	// maxSkippedBatches is the distance to a stream's position from which the shared rounds start again there.
+	// More than maxSkippedBatches are a backlog. The shared rounds start again at a stream that is so far ahead of them.
 	maxSkippedBatches = 256
 	// rateWindow is the time over which the rate of changes is compared with the forward rate.
 	rateWindow = time.Second
@@ -131,8 +131,11 @@ func (s *splitter) makeRound(position uint64) (*pendingRound, error) {
 	s.pacer.interval = getRoundInterval(layout)
 	chunk, err := s.pacer.awaitChunk(s.feed.ctx, local, start)
 	if chunk != nil {
-		var byteCount int
-		byteCount, err = splitChunk(s.feed.ctx, local, chunk, layout, allExtents)
+		byteCount, maxEntryBytes := 0, maxRoundEntryBytes
+		if len(chunk.Entries) > maxSkippedBatches {
+			maxEntryBytes = maxBacklogEntryBytes
+		}
+		byteCount, err = splitChunk(s.feed.ctx, local, chunk, layout, allExtents, maxEntryBytes)
 		chunk.ShouldForward = s.meter.addBytes(byteCount, s.feed.limits.ForwardRate) &&
 			s.feed.endpoint.GetClusterVersion() >= wire.ClusterVersion6
 	}
@@ -158,7 +161,7 @@ func (s *splitter) splitBacklog(
 	chunk, err := local.AwaitChunk(ctx, clusterpb.StreamRequest_KIND_BATCHES, position)
 	if chunk != nil {
 		backlogRounds.Inc()
-		_, err = splitChunk(ctx, local, chunk, s.feed.cluster.GetTopology(), extents)
+		_, err = splitChunk(ctx, local, chunk, s.feed.cluster.GetTopology(), extents, maxBacklogEntryBytes)
 	}
 	return chunk, err
 }

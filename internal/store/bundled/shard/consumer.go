@@ -12,8 +12,8 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 )
 
-// maxReadAheadChunks limits the chunks of batches that are read but not applied.
-const maxReadAheadChunks = 16
+// maxReadAheadChunks limits the chunks of batches that are decoded but not applied. The reader buffers more of them.
+const maxReadAheadChunks = 3
 
 // IsPaced reports whether storage in view gets its batches in chunks, for which reads do not wait. Otherwise it has all
 // shards and a replica of the commit log, and applies each batch at once.
