@@ -68,6 +68,47 @@ Only the chosen ones were built, so the others have no numbers.
 | One cluster ID for both? | Yes, so that a node needs one client | Handshakes would no longer keep the stores of the two apart |
 | Bulk loads on a primary | Sending the runs to both | They are refused while a standby is attached. The loader would have to reach both regions, and the activation would wait for the standby. |
 
+## Results
+
+Commit 76608a72 on one 32-core VM: the nodes on 12 cores, three stores of the primary on 12, and three of the standby on 8,
+with its files in memory. Each store has its own network namespace, and packets between the clusters take 40 ms each way.
+
+```sh
+go run ./test/cmd/standbybench -binary bin/seqkv -duration 5s -store-memory 4294967296 -standby-dir /dev/shm \
+    -cpus 0-11/12-23/24-31 -bench-flags '--rate 60000 --nodes 24 --players 500000'
+```
+
+The VM's CPUs waited 268, 163 and 48 s for their host in the three runs, so the third says most. The first two reached a
+limit of 125 s before their last cases. Each case ran once per run, in this order, for only 5 s.
+
+| Case | Goal | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| Primary's p99 without a standby, ms | | 43.8 | 26.6 | 11.1 |
+| Copy of 600 MB of rows and the outcomes, s | | 52 | 57 | 48 |
+| p99 while it follows, ms | 1.1 times | 443 | 222 | 70.3 |
+| Lag at p99, upper bound of its bucket, ms | 500 | 1,280 | 905 | 905 |
+| p99 while it is cut off, ms, both times | 1.1 times | 85.3, 19.4 | 76.3, 26.5 | 25.6, 30.0 |
+| p99 while it catches up, ms | 1.1 times | 87.7 | 22.7 | 28.8 |
+| Catch-up of 960,000 versions, per second | 180,000 | 73,000 | 73,000 | 92,000 |
+| The same with TCP buffers of 32 MiB | 180,000 | | 120,000 | 152,000 |
+| p99 during that, ms | 1.1 times | 362 | 157 | 75.6 |
+| Stall of a switch under load, s | 2 | | | 0.05 |
+| From the loss of the primary to a commit, s | 10 | | | 3.8 |
+
+Up to 243 of 300,000 transactions failed in five cases of the first two runs, and none in the third. The node that timed
+the switch had no delay to either cluster, and the promotion followed an idle primary. Of its 3.8 s, 3.7 are the check
+that the primary does not answer.
+
+The goals of latency, lag and catch-up are missed, and no profile was taken. Leads:
+
+- With default buffers the feed carries little more than the commit rate, so the lag is mostly TCP's window and slow start.
+  The lag was not measured with the larger buffers.
+- One store of the primary joins, encodes and compresses the whole feed, and it may be the leader. The follower should prefer
+  another. A feed alone [raised the p99 by 38%](change-feed.md#at-60000-txs) before.
+- A standby that is cut off costs the primary nothing but its log, which then grows instead of recycling its files. That is
+  the candidate for the p99 of those cases. The baseline was the first load on a new cluster, and was not repeated later.
+- The case that follows came right after the copy, whose snapshot makes each store of the primary write a checkpoint.
+
 ## What failed
 
 - The standby kept the snapshots of its copy for 5 s. They have the primary's versions and only a part of the rows. The
@@ -96,7 +137,8 @@ Behavior:
 2. **The copy at 2 TB.** One process loads all slices, and outcomes take one stream and the log: 72 hours at 60,000 tx/s
    are about 700 GB. Share each slice among the stores with `bulkload.Part`, and stage outcomes as tables. The size of
    slices has run only on megabytes. Copied rows are not in the standby's caches, and it does not know what the primary reads.
-3. **One connection carries the feed.** Catching up over a long link needs larger TCP buffers than the default, or several connections.
+3. **The goals of latency, lag and catch-up,** from the leads above. One connection carries the feed, so it needs larger TCP
+   buffers than the default, or several connections. The copy ran at only 12 MB/s, which was not traced.
 4. **Clients of the network API** follow only through nodes that have both clusters. `Dial` and the libraries do not leave an
    endpoint that answers `STANDBY`, and only Go knows that it had no effect. Long snapshots end at a switch.
 5. **A switch cannot be cancelled.** If the standby is lost after the fence, the primary needs a promotion, which loses nothing
