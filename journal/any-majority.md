@@ -109,7 +109,7 @@ the votes may prove an older index. 2,500 seeds passed, with crashes, rolled-bac
 
 | Planted bug | Found by |
 |---|---|
-| The leader's vote ignores its announcements, so a read misses a verdict that a follower has released | The first seed; 1 of 4 seeds of the cluster simulation |
+| The leader's vote ignores its announcements, so a read misses a verdict that a follower has released | The first seed; 5 of 12 seeds of the cluster simulation |
 | The relay does not wait for the follower that the leader names, or followers ignore what they have acknowledged | The first seed |
 | Votes of different terms count together | Seed 28 |
 | An announcement and an acknowledgement of different terms commit an entry | Seed 61 |

@@ -24,8 +24,11 @@ const (
 
 	// lostCommit matches the violations after a reported outcome is lost and its version is used again.
 	lostCommit = `(?m)^(final-outcome|snapshot|fresh-read|gap-free):`
-	staleRead  = `(?m)^fresh-read:`
-	wrongRow   = `(?m)^snapshot:`
+	// lostBatch also matches a store that finds the loss first, and exits.
+	lostBatch = lostCommit + `|committed entry \d+ is missing|` +
+		`storage: batch \d+ with version \d+ is applied, but the commit log does not continue it`
+	staleRead = `(?m)^fresh-read:`
+	wrongRow  = `(?m)^snapshot:`
 
 	engineDirectory = "internal/store/bundled/engine"
 	recentDirectory = "internal/store/bundled/recent"
@@ -86,7 +89,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "barrier-without-announcements", directory: "internal/store",
 		original: "\tif mode == ReadUnconfirmed {", replacement: "if true {",
-		layout: "three", faults: "delay", expected: staleRead,
+		layout: "three", faults: "partition-pair", expected: staleRead,
 	},
 	{
 		name: "forwarded-shard-missed", directory: "internal/store/bundled/feed",
@@ -134,15 +137,13 @@ var plantedBugs = []plantedBug{
 	{
 		name: "recovery-from-any-quorum", directory: "internal/store",
 		original: "result = min(result, coverageQuorum)", replacement: "result = min(result, coverageWitnesses)",
-		layout: "three", faults: "rollback-with-stale-peer", expected: lostCommit + `|committed entry \d+ is missing`,
+		layout: "three", faults: "rollback-with-stale-peer", expected: lostBatch,
 	},
 	{
 		name: "recovery-without-pending-voters", directory: "internal/store",
 		original:    "if membership.Index > merged[0].Index && !slices",
 		replacement: "if false && !slices",
-		layout:      "three", faults: "rollback-after-promotion",
-		expected: lostCommit + `|committed entry \d+ is missing|` +
-			`storage: batch \d+ with version \d+ is applied, but the commit log does not continue it`,
+		layout:      "three", faults: "rollback-after-promotion", expected: lostBatch,
 	},
 	{
 		name: "no-demotion", directory: "internal/store",
