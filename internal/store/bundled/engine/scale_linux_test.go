@@ -34,7 +34,7 @@ var (
 		10,
 		"BenchmarkScale divides the sizes of tables, memory and checkpoints by this",
 	)
-	scaleCheckpoints = flag.Int("checkpoints", 32, "checkpoints of BenchmarkScale")
+	scaleCheckpoints = flag.Int("checkpoints", 32, "measured checkpoints of BenchmarkScale")
 )
 
 // The store that BenchmarkScale models is one of 12 under 60,000 tx/s of trade, with --memory 16 GiB.
@@ -205,9 +205,13 @@ func measureColdReads(b *testing.B, e *Engine, playerCount, keyCount int) []time
 
 // measureWriteAmplification rewrites three rows each of uniformly random players, which is the worst case.
 func measureWriteAmplification(b *testing.B, e *Engine, playerCount int) float64 {
-	checkpointBytes, compactionBytes := getMetric(b, "checkpoint_bytes_total"), getMetric(b, "compaction_bytes_total")
+	var checkpointBytes, compactionBytes float64
 	w := newWorkload(e.GetApplied())
-	for range *scaleCheckpoints {
+	// The first checkpoints fill level 0, and are not counted.
+	for index := -2 * int(e.depth); index < *scaleCheckpoints; index++ {
+		if index == 0 {
+			checkpointBytes, compactionBytes = getMetric(b, "checkpoint_bytes_total"), getMetric(b, "compaction_bytes_total")
+		}
 		w.buffer, w.changes.Writes = nil, nil
 		for range modelRowsPerCheckpoint / *scaleDivisor / 3 {
 			player, item := rand.N(playerCount), rand.N(itemsPerPlayer-2)
