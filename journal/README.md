@@ -96,7 +96,9 @@ are in [docs/performance.md](../docs/performance.md).
 - [Deletes: trims that leaked, and queues that scanned their tombstones](deletes.md)
 - [Outcomes that expire by dropping tables](outcome-tables.md)
 - [Pebble's settings at 500 GB](storage-at-scale.md)
+- [The depth of level 0](level0-depth.md)
 - [One disk read per cold player and cluster](cold-reads.md)
+- [Cold rows through an index in memory](table-index.md)
 - [Stores that start warm](warm-starts.md)
 - [Repair of damaged storage](storage-repair.md)
 

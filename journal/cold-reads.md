@@ -1,5 +1,7 @@
 # One disk read per cold player and cluster
 
+The [table index](table-index.md) has since replaced the filter and the iterator of a miss.
+
 ## Problem
 
 With 72 GB on 12 stores and 2,000 logins per second, misses took 4.7 to 5.6 cores of `b5e2587`. Three costs multiplied:

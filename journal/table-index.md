@@ -41,7 +41,7 @@ So compare within a row. The clusters had three stores and three nodes on those 
 | Case | Before | After | Goal |
 |---|---|---|---|
 | `BenchmarkLogin -stored-players 2000000`: CPU per player from the disk, µs | 174, 180, 188 | 125, 128, 111 | 60 |
-| File reads per player there; up to a third also have rows in level 5 | 1.38 | 1.18 | 1 |
+| File reads per player there; some also have rows in an upper level | 1.38 | 1.18 | 1 |
 | File reads per player after a bulk load of 3,000,000 | | 1.00 (27,486 for 27,387) | 1 |
 | No locality, 1,500,000 players in stores of 512 MiB: tx/s per core | 2,030, 1,820, 2,010 | 2,520, 2,880, 3,060 | 3,000 |
 | File reads per transaction there | 2.9 | 2.6 | 2 |
@@ -53,8 +53,8 @@ So compare within a row. The clusters had three stores and three nodes on those 
 One more run without the changes failed in `seqkv init`. With idempotency keys, 0.01 file reads per transaction remain. The step
 after them has their compactions too, and they reach 90 to 94% of that one.
 
-In a profile of `BenchmarkLogin`, the engine's read was 50 µs per player, and 77 before. The rest of the process's time
-is mostly outside the read: the threads that sleep and wake around each disk read, and eviction. With no locality, compactions are now 26% of the stores' CPU,
+In a profile of `BenchmarkLogin`, the engine's read was 50 µs per player, and 77 before, over rounds with and without
+the page cache. The remainder was not attributed. With no locality, compactions are now 26% of the stores' CPU,
 misses 27% and checkpoints 7%. The rate still falls by about 5% from the first 30 s to the next 40, while the levels fill.
 No longer run was made.
 
@@ -78,7 +78,13 @@ Inserting a scan's rows without their reference bit was not built. The scan woul
 return. A page that ends before its range is now cached only at its second miss, and at a limited rate. A job that reads
 every player by its own prefix looks like logins, and still evicts.
 
-TWOCORES
+## A store of the 2 TB run
+
+Three stores with `GOMAXPROCS=2` shared the same 3 cores, and each had a 200th of the load: 900 tx/s among 10,000 online players, 30 logins
+per second, and 2,000,000 players from a bulk load, with an empty page cache. For 30 s from that cold start, p99 was 11.3, 8.4 and 12.5 ms.
+With only 10,000 players in all it was 6.9, 8.6 and 13.7 ms. The noise exceeds the difference, so this does not show the goal of
+1.25 times. A bulk load's tables went to the last level, took no compaction, and had their block indexes in memory when it ended.
+
 ## Wrong guesses
 
 - The first run of the direct read showed no gain in rate. The machine's noise was as large as the gain, and unrelated functions had
