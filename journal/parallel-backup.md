@@ -45,7 +45,7 @@ The old time is that of `--copy-rate`. A store spends 40% of its share in zstd, 
 | The outcomes, through the log | 3.3, 4.3, 3.5 | 1.9 to 2.4 million per second |
 | The merge and the bulk load | 7.7, 8.8, 11.0 | |
 
-The remaining 6 to 7 s of the restore were not timed. They include the sorting of the last fold, and the wait until the runs are ready. Without only the bulk load, whose time follows the data and not the log, the rate is 470,000 to 520,000 tx/s. The check and the fold, which are all that a longer log should add, run at about 800,000. No longer log was tried. The players of this archive are uniform, so that 52 million writes still leave 24 million keys.
+The remaining 6 to 7 s of the restore were not timed. They include the sorting of the last fold, and the wait until the runs are ready. Without only the bulk load, whose time follows the data and not the log, the rate is 470,000 to 520,000 tx/s. The check and the fold, which are all that a longer log should add, run at about 800,000. No longer log was tried. The players of this archive are uniform, so that 52 million writes still leave an estimated 25 million keys.
 
 The restore of that backup exceeded the time limit of the runs, so it has no figure there. On three busy cores, 1.8 GB took 12.2 s. The backup then synced every 4 MiB while all pages waited. It now syncs in the background, which gains nothing on three cores and was not measured on more.
 

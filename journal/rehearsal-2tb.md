@@ -10,10 +10,10 @@ The run takes 240 machines, so a step that fails or takes an hour is expensive. 
 |---|---|---|---|---|---|---|---|---|
 | 24 | 3,000,000 | 3 | 3, busy | 23 s | 1,945 | 1.00 times the mean | 31 s | 43 s |
 | 62 | 1,500,000 | 12 | 3, busy | 28 s | 2,095 | 1.07 | 17 s | 30 s |
-| 100 | 1,500,000 | 12 | 3, busy | 8 loaders failed | | | | |
+| 100 | 1,500,000 | 12 | 3, busy | 7 loaders failed | | | | |
 | 200 | 5,000,000 | 18 | 32 | 44 s | 2,089 | 1.07 | 14 s | 22 s |
 
-Each is one run, and the check passed in all that loaded. With 24 and 62 stores a full scan of the restored cluster passed too; with 200 it exceeded the time limit. The largest has 0.3% of the data. The later runs have table filters, and tables of 3 MB with 10% of parity. Three stores with tables of full size and filters took 1,940 bytes per player.
+Each is one run, and the check passed in all that loaded. With 24 and 62 stores a full scan of the restored cluster passed too; with 200 it exceeded the time limit. The largest has 0.3% of the data. The later runs have table filters, and tables of 3 MB with 8% of parity. Three stores with tables of full size and filters took 1,940 bytes per player.
 
 With 200 stores, placing 1,001 shards took 12 s, and the lost store's copies were rebuilt by 17 moves. **4,000 tx/s overloaded that machine:** 26% were refused, the cause given was the nodes' CPU, and the vCPUs waited 1,057 s for their host in 200 s. So the rehearsal says nothing about latency. With 24 stores at 400 tx/s, none was refused.
 
