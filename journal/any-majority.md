@@ -99,8 +99,21 @@ At the target's 180,000 tx/s from 36 hosts, `19a9d8a9` committed 166,000, and th
 | The interval between rounds ended at 3 to 4 ms, so 36 relays sent twice the intended 6,000 per second. | It can reach 8 ms. |
 | Relays omitted the leader only after 32 consecutive rounds without it, which never happens in an overload. | They compare mean durations, and omit it unless it saves a quarter. |
 
-Adding a batch to the index also held its lock for a third of the time, mostly in cache misses. Those now overlap, outside the lock.
-The table's changes were not measured one by one.
+These were not measured one by one. With them and the other changes up to `1b96f970`, a further run on separate machines committed
+179,751 per second, with a p50 of 93 ms and a p99 of 498:
+
+| At 180,000 tx/s | `19a9d8a9` | `1b96f970` |
+|---|---|---|
+| Probes that the leader answered per second, and their mean wait | 17,800, 38 ms | 4,800, 6.7 ms |
+| Rounds that were repeated | 33% | 2.5% |
+| Barrier on the median host, mean | 40 ms | 29 ms |
+| Wait for the recent writes on the median replica, mean | 6.2 ms | **6.9 ms** |
+
+**What stands in the way there.** Of the 29 ms, 6 are the interval, 2.5 the follower's wait for the commit, and 6.9 its wait for the
+index. The rest is presumably the network and the slower of two machines. Every fresh read waits until one goroutine has expanded and
+indexed the newest batch, of about 700 entries. Loading all buckets of a batch ahead, outside the lock, did not work on these
+machines: on one follower it took 0.6 s of 10, and the later access to each bucket still 1.6 s. Not tried: loading a few buckets ahead
+inside the loop, an index in several parts with a goroutine each, and expanding a batch while it is being synced.
 
 ## The checks
 
