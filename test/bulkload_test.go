@@ -119,6 +119,23 @@ func TestForcedRecoveryDuringBulkLoad(t *testing.T) {
 	}
 }
 
+func TestRunningArchiverRecoversFromBulkLoad(t *testing.T) {
+	t.Parallel()
+	source := startSpreadingCluster(t)
+	directory := filepath.Join(source.GetDirectory(), "archive")
+	startArchiver(t, source, directory, "24h")
+	waitForArchivedVersion(t, source, directory, commit(t, source.Clients[0], newPut("before", "")).Version)
+	loadPlayers(t, source, "--interrupt-feeds")
+	version := fmt.Sprint(commit(t, source.Clients[0], newPut("after", "")).Version)
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		_, err := source.RunCommand(ctx, "restore", "--verify-only", "--from", directory, "--until-version", version)
+		return err
+	}))
+	target := startSpreadingCluster(t)
+	runOnStores(t, target, "restore", "--min-bulk-size", "1MiB", "--from", directory, "--until-version", version)
+	requireAllPlayers(t, target)
+}
+
 // TestRestoreOfBulkLoad also shows that an archive recovers from a load.
 func TestRestoreOfBulkLoad(t *testing.T) {
 	t.Parallel()
