@@ -46,3 +46,13 @@ waking a machine that is almost idle. Steal time now counts only with one busy c
 
 A leader with steal time alone therefore stays for up to 22 s, not 5. A quota on a machine that also has 30% steal time may take as long.
 A throttled leader handed over after 2.87 to 2.95 s in three trials at 2,000 tx/s, with one epoch each.
+
+## At full load
+
+At 400 nodes and 60,000 tx/s, on a host that withheld 10% of the CPU, a throttled leader handed over after 3.1 and **7.0 s**. It cannot carry that load, so 57,382
+transactions failed in the two trials, nearly all as refusals, and nodes made 7 fallback lookups. The logs were not kept. Three trials at 11,000 tx/s on four
+saturated cores took 3.0 to 3.2 s, with one fallback lookup, and showed two possible causes:
+
+- The share of the throttled leader rose to 53%, because it works more than usual after each suspension. Dividing by the host's share can take that above 60%.
+- The followers' median delay reached 12 to 31 ms. Above twice the leader's shortest round trip plus 10 ms, that vetoes the move. The veto should compare
+  the shortest round trips of both.

@@ -331,3 +331,38 @@ which needs pins that survive a restart. Its other failures were calls to the no
 `--event rolling-upgrade,finalize` at 1,000 to 3,000 tx/s had no failure and no fallback lookup, with `dial`, `resp` and `grpc` on three stores and with
 embedded nodes on six. `grpc` stalled for 0.8 s when the second of two nodes stopped 0.3 s after the first. That fits the reconnect backoff of 1 s
 in grpc-go, and was not confirmed.
+
+## The goals, against 97845f1
+
+Model-run on 2027-01-10, on a VM with 32 vCPUs and no other work: `seqkv bench --nodes 400 --rate 60000 --warmup 2s --duration 4s --skip-scan --event-duration 1s`
+with each event. `1b96f970` alternated with `--old-binary` `97845f1`, one run each. **The host withheld 7 to 16% of the CPU, and these are 1 to 3 trials, not 10.**
+Without a fault, the longest first attempt was 90 and 278 ms for the release, and 116 and 158 ms for the new code. The release's workers do not time the first
+attempt of a transaction that retries, so its figures are lower bounds. The two runs with kills overloaded the machine and were ended after 90 s, without
+an answer check. The other checks passed.
+
+Each cell has the longest first attempt and the longest transaction in ms, and the number above 100 ms.
+
+| Event | Goal | `97845f1` | `1b96f970` | What stands in the way |
+|---|---|---|---|---|
+| Rolling restart, stores | 100 ms | 123; 631; 1,024 | **167**; 521; 372 | No handover or move of nodes reached 75 ms, where all three did before. The stalls are in the first 1.5 s of a new process, and reach all nodes. Their cause was not traced. |
+| Rolling restart, nodes | 100 ms | 68; 220; 30 | **137**; 149; 72 | One stall, with 116 ms without a fault |
+| Killed follower | 100 ms | 105; 105; 4 | Not reached in the 90 s | Below |
+| Its return | 100 ms | 599; 2,757; 486,053 | Not reached | |
+| Killed leader | 300 ms | 2,676; 4,632; 145,367 | **659**; 2,519; 43,772 | The new holder was in place after 50 and 70 ms, against 290. Transactions of the first 0.3 s took up to 272 ms, and 183 in a second trial. Then the two stores could not carry the load on that host. |
+| Its return | 100 ms | 112; 189; 115 | **453**; 2,372; 22,059 | The same overload |
+| Paused leader | 600 ms | 830 to 1,079; 2,618; 154,382 in 3 trials | **785 and 876**; 2,049; 77,834 in 2 | The new holder was in place after 410 and 430 ms. The rest is the CPU time of a backlog of 25,000 transactions, on cores that are about 70% busy. A shorter timeout [has no slack](failure-detection.md). |
+| Throttled leader | 5 s | Never; not run again | 3.1 and **7.0 s** | [Two candidates](cpu-share.md#at-full-load) |
+| Ready after SIGTERM | 2 s | 5.9 s | **4.7 s** | The cache takes 3.1 to 3.6 s, on the cores that the other stores leave. The replay of what arrived during the last checkpoint, of 5 to 8 s, ends up to 1.1 s later. |
+| Ready after SIGKILL | 10 s | 14 and 32 s | **20 and 25 s** | The [replay](replay.md), on an overloaded machine |
+| All stores restart with data larger than memory | 5 s | | Not run | |
+
+An earlier run on a quiet host, before the huge pages, had 128 ms for two restarts of the leader and its return, and readiness 7.5 to 10.7 s after SIGKILL.
+Its logs had only 5 to 15 s of load since the start.
+
+The remaining events ran only on four cores of a busy machine, with two trials each and the data in memory. These are longest first attempts in ms, returns included.
+
+| Cluster | None | Rolling restart | Killed follower | Killed leader | Others |
+|---|---|---|---|---|---|
+| 3 stores, 50 nodes, 6,000 tx/s | 66 | 83, **134** | 45, 38 | 93, 85 | |
+| 7 stores with a dedicated log, 2 relays, 1,000 tx/s, 1 ms of delay | 106 | 107, 65 | 27, 40 | 98, 103 | Killed store without a log: 32, **119**. Cut-off leader: 444, 432. |
+| 3 stores, 2 relays, 50 nodes, 5,000 tx/s, on a shared disk | 40 | | | 104, 206 | Killed relay: 61, **148**. Restarted relay: 42, 40. Restarted leader: **497**, with 8 transactions given up, and **120**; not explained. |
