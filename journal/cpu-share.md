@@ -54,5 +54,5 @@ transactions failed in the two trials, nearly all as refusals, and nodes made 7 
 saturated cores took 3.0 to 3.2 s, with one fallback lookup, and showed two possible causes:
 
 - The share of the throttled leader rose to 53%, because it works more than usual after each suspension. Dividing by the host's share can take that above 60%.
-- The followers' median delay reached 12 to 31 ms. Above twice the leader's shortest round trip plus 10 ms, that vetoes the move. The veto should compare
-  the shortest round trips of both.
+- The followers' median delay reached 12 to 31 ms. Above twice the leader's shortest round trip plus 10 ms, that vetoed the move. The veto now compares
+  the shortest round trips of both. That was not measured at full load.

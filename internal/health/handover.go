@@ -14,9 +14,11 @@ const obstacleRoleIsCause = "the role has returned from a holder that was slow t
 
 // Candidate is a process that has a role or could take it.
 type Candidate struct {
-	Name      string
-	Delay     time.Duration
-	CPUShares CPUShares
+	Name  string
+	Delay time.Duration
+	// QueueDelay is the part of Delay that load causes. It does not keep the role with a holder that is short of CPU.
+	QueueDelay time.Duration
+	CPUShares  CPUShares
 	// IsPreferred selects this candidate among the successors, unless another is clearly faster.
 	IsPreferred bool
 	// Obstacle, if not empty, says why the role cannot move to this process, or for the holder why it cannot leave.
@@ -32,7 +34,7 @@ func (c Candidate) isSlowerThan(other Candidate, countsSustained bool) bool {
 	case IsSlower(c.Delay, other.Delay):
 		return true
 	default:
-		return !IsSlower(other.Delay, c.Delay) && (c.CPUShares.isThrottledAgainst(other.CPUShares) ||
+		return !IsSlower(other.Delay-other.QueueDelay, c.Delay) && (c.CPUShares.isThrottledAgainst(other.CPUShares) ||
 			(countsSustained && c.CPUShares.isDisadvantagedAgainst(other.CPUShares)))
 	}
 }

@@ -41,7 +41,8 @@ func describeHolder(report *clusterpb.Report) health.Candidate {
 // trips than the leader is in its best.
 func describeCandidate(report *clusterpb.Report) health.Candidate {
 	candidate := describeHolder(report)
-	candidate.Delay = membership.GetMedianDelay(report)
+	candidate.QueueDelay = membership.GetMedianDelay(report) - candidate.Delay
+	candidate.Delay += candidate.QueueDelay
 	switch {
 	case !membership.IsReady(report):
 		candidate.Obstacle = "that store is not ready"
@@ -93,7 +94,7 @@ func (p *leaderPolicy) selectSuccessor(view *membership.View, isSettled bool, no
 	if view.IsUnableToReceive(first.Name) {
 		p.returnBackoff.Start(now)
 	}
-	first.Delay = membership.GetDelay(view.Reports[first.Name])
+	first.Delay, first.QueueDelay = membership.GetDelay(view.Reports[first.Name]), 0
 	return p.selectFirstMember(local, first, now)
 }
 

@@ -210,3 +210,11 @@ func TestThrottledLeaderPrefersTheStoreOfTheStandby(t *testing.T) {
 		require.Equal(t, expected, c.leader)
 	}
 }
+
+func TestQueuesAtTheFollowersDoNotKeepAThrottledLeader(t *testing.T) {
+	c := newPolicyCluster(0)
+	c.setCPUShares(30, 100, 100)
+	c.reports["b"].MedianDelay, c.reports["c"].MedianDelay = slowDelay.Microseconds(), slowDelay.Microseconds()
+	require.Equal(t, 1, c.runFor(3*time.Second, nil))
+	require.Zero(t, c.runFor(time.Minute, nil))
+}
