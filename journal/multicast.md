@@ -78,4 +78,6 @@ Two rules combined. A follower that has been off the CPU for a few milliseconds 
 
 At 140,000 tx/s the leader then still sent 22% of the bytes, and the followers missed 4 and 8% of the blocks, so a relay now skips a follower for 200 ms instead of 1 s. A miss holds all later appends of that follower. On one saturated machine that took 0.35 ms on average, and `seqkv_log_block_wait_seconds` now measures it.
 
+At 180,000 tx/s after that, references replaced 94% of the bytes. The followers missed 2.4 and 4.7% of the blocks, and held 124 and 271 appends per second for 5.1 and 3.2 ms on average. The waits of consecutive appends overlap, so their sum is no share of the time.
+
 With the first change alone, on four cores of a busy machine (6 stores, one relay, 10,000 tx/s, one run each), the leader sent 311 bytes per transaction instead of 1,110. A follower that is further behind, or whose link from the relays has a backlog, still costs the leader the bytes of all entries once. Throttling that would keep the group without a spare voter for longer.

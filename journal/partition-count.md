@@ -27,10 +27,20 @@ The cost of the choice: where one log cannot write `--partition-rate`, the clust
 A process with an old topology can enqueue in a closed partition at any time. So the removal names the cursor at which the
 members reported the entries as unneeded, and the commit log refuses whichever comes second: the removal or a batch beyond it.
 
-## The automatic count is gone
+## One log did not earn their removal
 
-On separate machines with `76f7d6f6`, a `seqkv load` through the log opened two partitions. They were still open during the following run at 60,000 tx/s, whose p50 was 41 ms, against 27 ms with one log. And the signal was blind where it mattered: it summed the reports of stores, and the relays of hosts send none, so their load could never open a partition.
+On separate machines with `76f7d6f6`, a `seqkv load` through the log opened two partitions. They were still open during the following run at 60,000 tx/s, whose p50 was 41 ms, against 27 ms with one log. And the signal was blind where it mattered: it summed the reports of stores, and the relays of hosts send none. So `61a2a21c` removed the automatic count, before one log had carried the target. That was premature. One run each, with 24 stores:
 
-So the default is now one log, and from cluster version 6 the leader closes the partitions that an earlier release has opened. Before the finalization it leaves them, because the former request path may need them. Stores still report their enqueued bytes, without which a leader of that release would close partitions in the middle of an upgrade.
+| Rate | Layout | p50 ms | p99 ms |
+|---|---|---|---|
+| 140,000 tx/s | One log, median host | 44 | 170 |
+| 180,000 | One log | 93 | 498 |
+| 180,000 | One log, second run | 157,000 commit, 12% refused | |
+| 180,000 | `97845f1`, with its automatic partitions | 70 | 369 |
+| 180,000 | `--queue-partitions 4`: the dedicated log and three others | 46 | 153 |
 
-The code for several partitions remains. A cluster of version 5 runs it until its finalization, closing and removal are the online migration, and an explicit count is the way out for a workload that one log cannot write.
+So the count is automatic again, with three changes. A store adds the bytes that hosts' relays propose to it. The rate must exceed 100 MiB/s, which is 115,000 trades of 915 bytes, for 10 s, and stay low for 120 s before partitions close. And above that rate each partition gets two thirds of it, which gives the measured four at the target.
+
+The threshold lies between a rate at which one log won and one at which it lost, and was not measured more closely. No run on separate machines has opened partitions under load from hosts' relays. A load through the log that lasts over 10 s still opens some, for two minutes. With several partitions, storage does not get [streams by shard](streams-by-shard.md).
+
+The next step is the index of recent writes. With partitions, a read waited 11 ms for it, because it fetches the entries of the other partitions late.

@@ -66,7 +66,9 @@ millisecond of delay causes a penalty, which is the likely reason for both the i
 core at the target, and the standby takes 0.7. So the follower without the standby serves them all. That leaves the standby's link quiet
 for the commits, which need only one follower, and gives all stores the same rounds.
 
-Other steps that those profiles showed, on the leader at 180,000 tx/s:
+With that, `1b96f970` committed 179,751 of 180,000 tx/s, and the one follower sent 88 MB/s, which is one copy of the changes. The latency was still [worse than with several partitions](partition-count.md#one-log-did-not-earn-their-removal).
+
+Other steps that the earlier profiles showed, on the leader at 180,000 tx/s:
 
 | Step | Share of one core | Change |
 |---|---|---|

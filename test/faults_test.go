@@ -53,10 +53,10 @@ var shardedOptions = devcluster.Options{
 	},
 }
 
-// elasticOptions have a short feed retention, which lets closed partitions be removed.
+// elasticOptions let the workload open partitions, and a short feed retention lets closed ones be removed.
 var elasticOptions = devcluster.Options{
 	StoreCount: 6, SplitKeys: shardedOptions.SplitKeys,
-	StoreFlags: []string{"--balance-interval", "100ms", "--feed-retention", "5s"},
+	StoreFlags: []string{"--partition-rate", "64KiB", "--balance-interval", "100ms", "--feed-retention", "5s"},
 }
 
 func newBundledLayout(options devcluster.Options, extraFaults ...harness.Fault) layout {

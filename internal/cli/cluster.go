@@ -79,7 +79,7 @@ continue if the command is interrupted.`,
 			return err
 		}),
 		c.newChangeCommand(&cobra.Command{
-			Use: "set-partitions COUNT|automatic", Short: "Set the number of queue partitions; automatic is one",
+			Use: "set-partitions COUNT|automatic", Short: "Fix the number of queue partitions, or let it follow the load",
 			Args: cobra.ExactArgs(1),
 		}, func(request *clusterpb.ChangeRequest, arguments []string) (err error) {
 			if request.HasDefaultPartitionCount = arguments[0] == "automatic"; request.HasDefaultPartitionCount {

@@ -40,7 +40,7 @@ If there is a cluster already, it changes nothing; use 'seqkv cluster' to change
 	layout := &clusterpb.InitRequest{}
 	flags.Uint32Var(&layout.ReplicaCount, "replicas", 3, "copies of each shard and queue partition: 3 or 5")
 	flags.Uint32Var(&layout.PartitionCount, "queue-partitions", 0,
-		"Raft groups that hold the queue (default: one)")
+		"Raft groups that hold the queue (default: as few as the load needs)")
 	flags.BoolVar(&layout.HasDedicatedLog, "dedicated-log", false,
 		"reserve the first --replicas stores for the commit log, which lowers latency in a large cluster")
 	flags.BoolVar(&layout.IsManual, "manual-placement", false, "split, merge and rebalance shards only by command")

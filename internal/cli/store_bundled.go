@@ -19,7 +19,8 @@ func init() { storeBackends["bundled"] = addBundledFlags }
 func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 	config := bundled.Config{
 		LogRetentionBytes: bundled.DefaultLogRetentionBytes, CopyRate: bundled.DefaultCopyRate,
-		MinShardBytes: bundled.DefaultMinShardBytes, ForwardRate: bundled.DefaultForwardRate,
+		MinShardBytes: bundled.DefaultMinShardBytes, PartitionRate: bundled.DefaultPartitionRate,
+		ForwardRate: bundled.DefaultForwardRate,
 	}
 	flags.StringVar(&config.Dir, "data-dir", "", "directory of the log and the data (required for the bundled backend)")
 	flags.StringSliceVar(&config.Peers, "peers", nil,
@@ -38,6 +39,8 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 		"time between two rounds of automatic splits, merges and moves")
 	flags.Var((*byteSize)(&config.MinShardBytes), "min-shard-size",
 		"size below which a shard is not split, unless it serves one key per second for each 16 KiB of it")
+	flags.Var((*byteSize)(&config.PartitionRate), "partition-rate",
+		"bytes of transactions per second above which the cluster opens further queue partitions")
 	flags.Var((*byteSize)(&config.ForwardRate), "forward-rate",
 		"bytes of writes per second from which the log sends them to one copy of each shard, which passes them on")
 	flags.IntVar(&config.RelayCount, "relay-stores", bundled.DefaultRelayCount,

@@ -136,7 +136,7 @@ var layouts = map[string]layout{
 	},
 	"elastic": {
 		storeCount: 6, replicaCount: 3, partitionCount: 4, initFlags: []string{"--split-keys", splitKeys},
-		storeFlags:  slices.Concat(shortLogFlags, []string{"--balance-interval", "100ms"}),
+		storeFlags:  slices.Concat(shortLogFlags, []string{"--partition-rate", "16KiB", "--balance-interval", "100ms"}),
 		extraFaults: append(slices.Repeat([]Fault{setPartitions, setPartitions, removePartitions}, 3), splitAndMove),
 	},
 	"automatic": {

@@ -138,7 +138,7 @@ func (b *Backend) createParts() {
 		Endpoint: config.Endpoint, Cluster: b.cluster, Replicas: b.replicas,
 		CommitTopology: b.commitLog.CommitTopology, RebuildDelay: config.RebuildDelay,
 		MeasureUsage: b.shards.MeasureUsage, BalanceInterval: config.BalanceInterval,
-		MinShardBytes: config.MinShardBytes, RelayCount: config.RelayCount,
+		MinShardBytes: config.MinShardBytes, PartitionRate: config.PartitionRate, RelayCount: config.RelayCount,
 	})
 }
 

@@ -34,7 +34,9 @@ type clusterShape struct {
 	hasDedicatedLog              bool
 	// isAutomatic leaves placement to the controller. Otherwise only the test's own changes move shards.
 	isAutomatic bool
-	configure   func(*Config)
+	// hasElasticQueue lets the number of partitions follow the load.
+	hasElasticQueue bool
+	configure       func(*Config)
 	// wrapListener, if set, is called at each start of a process.
 	wrapListener func(name string, listener net.Listener) net.Listener
 }
@@ -43,7 +45,7 @@ type clusterShape struct {
 func (s clusterShape) getPartitionCount() uint32 {
 	count, replicaCount := uint32(s.processCount), cmp.Or(s.replicaCount, 3)
 	switch {
-	case s.partitionCount != 0 || count <= replicaCount:
+	case s.partitionCount != 0 || s.hasElasticQueue || count <= replicaCount:
 		return s.partitionCount
 	case !s.hasDedicatedLog:
 		return count

@@ -20,6 +20,7 @@ const (
 	DefaultScrubInterval     = 24 * time.Hour
 	DefaultBalanceInterval   = time.Second
 	DefaultMinShardBytes     = 32 << 20
+	DefaultPartitionRate     = 100 << 20
 	DefaultRelayCount        = 24
 	// DefaultForwardRate is the changes of about 20,000 trades per second. Below it, the packets between the copies cost
 	// more than the log saves. See journal/streams-by-shard.md.
@@ -70,6 +71,8 @@ type Config struct {
 	BalanceInterval time.Duration
 	// MinShardBytes is the size below which a shard is not split for its size.
 	MinShardBytes int64
+	// PartitionRate is the enqueued bytes per second above which the cluster opens further queue partitions.
+	PartitionRate int64
 	// ForwardRate is the bytes of changes per second from which the log sends a shard's to only one of its copies.
 	ForwardRate int64
 	// RelayCount is the number of stores that take nodes. The others are storage only.
@@ -98,6 +101,7 @@ func (c *Config) applyDefaults() {
 	c.RebuildDelay = cmp.Or(c.RebuildDelay, DefaultRebuildDelay)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
 	c.BalanceInterval = cmp.Or(c.BalanceInterval, DefaultBalanceInterval)
+	c.PartitionRate = cmp.Or(c.PartitionRate, DefaultPartitionRate)
 	c.ForwardRate = cmp.Or(c.ForwardRate, DefaultForwardRate)
 	c.RelayCount = cmp.Or(c.RelayCount, DefaultRelayCount)
 	c.MinShardBytes = cmp.Or(c.MinShardBytes, DefaultMinShardBytes)

@@ -59,7 +59,7 @@ func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *cluste
 		IsStopping: b.cluster.IsStopping(), IsStopRequested: b.cluster.IsStopRequested(),
 		Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
 		HasFeed: b.retention.HasFeed(), Zone: b.config.Zone, CpuDelay: b.cpuMeter.GetDelay().Microseconds(),
-		EnqueuedBytes: b.enqueuer.GetEnqueuedBytes(), ClientVersion: b.clientVersion.Load(),
+		EnqueuedBytes: b.enqueuer.GetEnqueuedBytes() + b.replicas.GetRelayedBytes(), ClientVersion: b.clientVersion.Load(),
 	}
 	report.CpuShare, report.SustainedCpuShare = b.cpuProbe.recent.Load(), b.cpuProbe.sustained.Load()
 	logProblem := cmp.Or(b.replicas.AddToReport(report, layout, now), b.describeMissingFiles(layout))

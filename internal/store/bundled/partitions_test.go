@@ -140,22 +140,18 @@ func TestCommitLogOrdersRemovalAndLastBatchOfPartition(t *testing.T) {
 	w.checkAll()
 }
 
-// A cluster of the previous release has such a topology after it has opened partitions by itself.
-func TestDefaultPartitionCountClosesSurplusPartitionsUnderLoad(t *testing.T) {
+func TestPartitionsFollowTheEnqueuedBytes(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, clusterShape{processCount: 4, partitionCount: 3})
+	c := startCluster(t, withConfig(clusterShape{processCount: 4, hasElasticQueue: true}, func(config *Config) {
+		config.PartitionRate, config.BalanceInterval = 1, time.Millisecond
+		config.minLogAge = timing.MaintenanceInterval
+	}))
+	require.NoError(t, c.checkPartitions(1, 1))
 	w := c.startWorkload()
-	_, err := c.operator.Change(c.newContext(), &clusterpb.ChangeRequest{HasDefaultPartitionCount: true})
-	require.NoError(t, err)
 	c.waitUntil(func() error {
-		w.Apply(w.NewWinner(storetest.Put(w.newKey(), "value")))
-		for _, process := range c.processes {
-			if count := topology.CountOpenPartitions(process.cluster.GetView().Topology); count != 1 {
-				return fmt.Errorf("%s has %d open partitions", process.name, count)
-			}
-		}
-		return nil
+		// The first store goes on enqueueing in partition 0, so the others stay empty and can be removed.
+		w.Enqueue(w.NewLoser(storetest.Put("key", "value")))
+		return c.checkPartitions(4, 4)
 	})
-	w.applyBatches(2)
-	w.checkAll()
+	c.waitUntil(func() error { return c.checkPartitions(1, 1) })
 }

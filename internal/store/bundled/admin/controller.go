@@ -52,6 +52,8 @@ type ControllerConfig struct {
 	// BalanceInterval separates two rounds of the planner, and MinShardBytes is its smallest split size.
 	BalanceInterval time.Duration
 	MinShardBytes   int64
+	// PartitionRate is the enqueued bytes per second for which one partition suffices.
+	PartitionRate int64
 	// RelayCount is the number of processes that take nodes.
 	RelayCount int
 }

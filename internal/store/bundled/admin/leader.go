@@ -11,7 +11,6 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/txn"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 type versionSample struct {
@@ -30,6 +29,9 @@ type leaderState struct {
 	versions []versionSample
 	planner  *topology.Planner
 	replacer topology.PartitionReplacer
+	// queueSizer had its last round at lastSizing.
+	queueSizer *topology.QueueSizer
+	lastSizing time.Time
 	// usages is not nil while they are being fetched.
 	usages    chan map[string]*clusterpb.Usage
 	lastFetch time.Time
@@ -38,7 +40,7 @@ type leaderState struct {
 func (c *Controller) newLeaderState(tasks *sync.WaitGroup) *leaderState {
 	return &leaderState{
 		Controller: c, tasks: tasks, lastSeen: make(map[string]time.Time), versions: []versionSample{{}},
-		planner: topology.NewPlanner(c.config.MinShardBytes),
+		planner: topology.NewPlanner(c.config.MinShardBytes), queueSizer: topology.NewQueueSizer(c.config.PartitionRate),
 	}
 }
 
@@ -71,9 +73,9 @@ func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *
 	if state := l.config.Cluster.GetState(); state != nil {
 		topology.RemoveReleasedPartitions(next, view.Reports, state)
 	}
-	// The request path of cluster version 5 may need the partitions that it has opened.
-	if l.config.Cluster.GetState().GetClusterVersion() >= wire.ClusterVersion6 {
-		topology.CloseSurplusPartitions(next)
+	if now.Sub(l.lastSizing) >= l.config.BalanceInterval {
+		l.lastSizing = now
+		l.queueSizer.PlanRound(next, view.Reports, now)
 	}
 	select {
 	case usages := <-l.usages:

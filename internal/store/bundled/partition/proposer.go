@@ -89,6 +89,7 @@ func (s *Set) ServePropose(conn *wire.Conn, frame wire.Frame) error {
 		if expanded, err = expandRelayedRecord(request.Record); err != nil {
 			return err
 		}
+		s.relayedBytes.Add(uint64(len(expanded)))
 	}
 	local, err := s.RequireReplica(request.Partition)
 	if err != nil {
@@ -109,3 +110,7 @@ func (s *Set) ServePropose(conn *wire.Conn, frame wire.Frame) error {
 	}
 	return err
 }
+
+// GetRelayedBytes returns what this process adds to its Report.EnqueuedBytes for the relays of hosts, which send no
+// reports.
+func (s *Set) GetRelayedBytes() uint64 { return s.relayedBytes.Load() }

@@ -86,6 +86,8 @@ type Set struct {
 	// unreadableSince is set for each log that was unreadable at the last attempt to open it.
 	unreadableSince [store.MaxPartitions]atomic.Pointer[time.Time]
 	commitReports   commitReports
+	// relayedBytes is the expanded size of the records that the relays of hosts have proposed to this process.
+	relayedBytes atomic.Uint64
 }
 
 // NewSet returns an empty Set.

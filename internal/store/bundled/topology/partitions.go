@@ -51,14 +51,6 @@ func setOpenPartitionCount(topology *clusterpb.Topology, count int) {
 	}
 }
 
-// CloseSurplusPartitions leaves only partition 0 open, unless an operator has set their number. Each further one costs
-// two hops and a sync. See journal/partition-count.md.
-func CloseSurplusPartitions(topology *clusterpb.Topology) {
-	if topology.HasDefaultPartitionCount {
-		setOpenPartitionCount(topology, 1)
-	}
-}
-
 // RemoveReleasedPartitions removes the closed partitions whose entries, by the reports of all their members, state
 // has consumed and nothing needs.
 func RemoveReleasedPartitions(topology *clusterpb.Topology, reports map[string]*clusterpb.Report, state *pb.State) {
