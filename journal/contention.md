@@ -109,3 +109,28 @@ commit stage from 0.7 to 0.85 ms. The rest was not measured; each turn also wake
 
 The turn itself would have to be shorter. The next verdict is already durable, so it could leave when the previous retry is resolved. Its read would then have to wait in
 the log's leader for that batch, because a retry that reads too early is not recognized and is refused. That needs a flag from the node to the barrier, and was not built.
+
+## The losers' batches
+
+A count showed two batches per commit. The log syncs a block of entries only with a batch, so it was the batches of losers that delayed the winner, and those losers get no verdict anyway.
+They now wait for the next winner, for up to 5 ms, which leaves 1.3 batches per commit. That helps only while the cluster has little other traffic.
+Network clients also say which commit is a first attempt, so that their node refuses it as an embedded one does. The libraries for RESP do not, because older nodes would refuse a new option.
+
+`scripts/bench-hard-traffic.sh seqkv hot-key hot-key-dial` on the quiet machine, alternated. One client's rate comes from 1 s, and varied from 507 to 765.
+
+| Code | Commits per second | Of one client's rate |
+|---|---|---|
+| With `maxWaitingLosers` 0 | 605, 600, 615 | 97, 90, 88% |
+| Losers wait | 626, 677, 656 | 95, 115, 95% |
+| The same through `Dial`, 1,500 offered | 503, 495, 498 | 99, 93, 83% |
+
+The first row is above the 74 to 84% of the earlier runs. The commit path has changed since, and the generator is another one. With 20,000 offered, gRPC and RESP were not run again.
+The early verdict was not built. What it would save is visible at 50 transactions per second: one takes 1.9 ms on idle processes, against 1.3 ms in one client's loop.
+
+## Failovers
+
+The previous release promised that a retry does not starve, and listed no failover among its exceptions. With queues, the backlog of a failover could close a key before its waiters had retried.
+In the simulation, about 1,800 retries were refused that way. Remembering the replayed losers removed only a tenth. The others had lost in the backlog itself, looked up their withheld verdicts, and retried before their turns.
+The successor now admits one retry for each of both kinds. A standby that takes over within half a second of its start still misses some: up to 400 in four seeds of ten.
+
+A pause of the store leader stalled 30,000 trades per second for 0.8 s, among 250,000 players, and none was refused. That was one run of the case `stall`.

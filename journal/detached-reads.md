@@ -51,8 +51,11 @@ One quiet VM with 32 cores and three stores. `scripts/bench-hard-traffic.sh seqk
 | No payments, `0f200b56` | 2.4, 2.5, 2.7; 5.0, 6.2, 4.6 | | |
 | `1f26e116` | 3.8, 4.1, 3.9; 8.5, 7.7, 9.4 | 3.3, 3.6, 3.4; 8.1, 6.5, 8.1 | 4.3, 4.1, 4.3; 13.6, 36.9, 20.3 |
 | `0f200b56`, with the first version of the wait | 3.2, 3.3, 3.5; 5.9, 7.5, 6.9 | 4.6, 4.9, 5.5; 8.2, 15.1, 9.9 | 3.4, 3.7, 3.6; 14.8, 7.3, 8.9 |
+| No payments, `944be077`, on another VM of that kind | 2.3; 3.9 | | |
+| `944be077` | 3.1, 3.0, 3.0; 5.4, 5.5, 5.1 | 2.8, 2.7, 2.6; 7.2, 7.1, 6.7 | |
 
-So the payments pay 1.3 to 2.1 ms for their resend. On PostgreSQL, one run each at 1,000 tx/s on three busy cores showed no gain: a read took 0.8 ms of a transaction's 20.
+The trades thus have 1.2 to 1.5 times their p99, and the goal of 1.25 is missed. In the last row, which also has faster reads of cold keys, the typical payment is as fast as one without a resend. So presumably most reads finish within the wait of their batch, and the trades pay that.
+The 30% more commits cost something too, and were not measured apart. In the third row the payments paid 1.3 to 2.1 ms for their resend. On PostgreSQL, one run each at 1,000 tx/s on three busy cores showed no gain: a read took 0.8 ms of a transaction's 20.
 
 ## What remains
 

@@ -139,9 +139,26 @@ On four cores of a busy machine:
 | A script at its limit (`BenchmarkLimits`) | Up to 2.7 ms |
 | Compiling 16 KiB (`BenchmarkCompile`) | Up to 16 ms, and 51 ms for 3,500 different constants |
 
+### Against Valkey
+
+On the quiet machine, alternated. Valkey had a primary and two replicas with `appendfsync always`, and each of 400 clients sent some scripts and then `WAITAOF 1 1`.
+
+| System | Per second | p50, ms | p99, ms |
+|---|---|---|---|
+| seqkv, 200,000 offered, which is not its limit | 199,969, 200,081, 200,887 | 9.6, 11.1, 8.8 | 29, 41, 31 |
+| Valkey, one script per wait | 2,019, 2,021, 2,059 | 14, 15, 15 | 1,700 |
+| Valkey, 16 per wait | 70,422, 60,524, 76,426 | 51, 61, 47 | 740 |
+
+Valkey's runs lasted 2 s and had no warm-up. Each had a long stall, presumably while the replicas began their files, so its rates are too low. From the medians they would be about 27,000, and 105,000 to 137,000.
+So seqkv has seven times the rate of clients that wait for each script, but twice that of pipelining ones is not shown.
+
+### Trades beside scripts
+
+A later run of `scripts/bench-hard-traffic.sh` had 1.22, 1.18 and **1.33** times the p99. With 20,000 more trades instead of the scripts, one run had 1.53 times. So a script delays the others less than a trade does,
+and the doubled number of commits stands in the way. A digest in place of the source was therefore not built.
+
 ## What remains
 
 - A client with a new source in each call can use up the bucket. The first call of any other script then waits or is refused, like a costly one.
 - The free steps are bounded only per entry, and by flow control like the work of any transaction.
-- A batch waits for the prefetch of its scripts' keys, as it does for conditions.
 - Pipelined `EVAL` commands of one connection commit one after another.
