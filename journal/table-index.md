@@ -55,8 +55,8 @@ after them has their compactions too, and they reach 90 to 94% of that one.
 
 In a profile of `BenchmarkLogin`, the engine's read was 50 µs per player, and 77 before, over rounds with and without
 the page cache. The remainder was not attributed. With no locality, compactions are now 26% of the stores' CPU,
-misses 27% and checkpoints 7%. The rate still falls by about 5% from the first 30 s to the next 40, while the levels fill.
-No longer run was made.
+misses 27% and checkpoints 7%. **The rate is not steady.** In four consecutive steps of 42 s it was 2,850, 2,490, 2,360 and 2,330 tx/s
+per core, with 2.3, 2.9, 3.3 and 3.6 file reads per transaction, as each player's rows spread over the levels.
 
 ## Each change by itself
 
@@ -84,6 +84,10 @@ Three stores with `GOMAXPROCS=2` shared the same 3 cores, and each had a 200th o
 per second, and 2,000,000 players from a bulk load, with an empty page cache. For 30 s from that cold start, p99 was 11.3, 8.4 and 12.5 ms.
 With only 10,000 players in all it was 6.9, 8.6 and 13.7 ms. The noise exceeds the difference, so this does not show the goal of
 1.25 times. A bulk load's tables went to the last level, took no compaction, and had their block indexes in memory when it ended.
+
+With 1,200,000 players, 30,000 of them online and `--store-memory-mib 640`, three restarts of all stores refused nothing, and stalled
+transactions for 2.7, 3.2 and 2.8 s. The path of a start is unchanged, so a store with many more players in use still takes as long as in
+[Stores that start warm](warm-starts.md).
 
 ## Wrong guesses
 
