@@ -62,6 +62,13 @@ Small machine, alternated, with the CPU of all processes:
 | `--relays 0` | 412, 415, 411 | 51, 34, 27 |
 | `--relays 1 --relay-procs 2` | 385, 343, 357 | 28, 33, 19 |
 
+On 32 vCPUs, alternated, with `--nodes 400 --rate 90000,60000 --warmup 2s --duration 6s`. CPU is that of the machine at 60,000 tx/s.
+
+| | CPU | Nodes, relay, stores in the median run | p99 ms at 60,000 | At 90,000 |
+|---|---|---|---|---|
+| `97845f1` | 380, 348, 344 | 180, none, 186 | 38, 15, 19 | 267, 45, 39 |
+| `e904212b` with `--relays 1 --relay-procs 5` | 318, 316, 311 | 165, 58, 118 | 18, 22, 16 | 49, 33, 31 |
+
 ## 120,000 tx/s is not sustained
 
 32 vCPUs, 400 nodes, 1,000,000 players, one run of 5 s per row. The first three are of `4824fa3f`, and the others of `41958e61`, on another VM.
