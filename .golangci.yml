@@ -48,73 +48,73 @@ linters:
           files:
             - "**/bundled/{waitlist,codec,transport,topology,datadir}/**"
           deny:
-            - pkg: github.com/seqkv/seqkv/internal/store/bundled/wal
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/log/wal
         below-consensus:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,log/wal}/**"
           allow:
-            - github.com/seqkv/seqkv/internal/store/bundled/consensus/logpb
+            - github.com/seqkv/seqkv/internal/store/bundled/log/consensus/logpb
           deny:
-            - pkg: github.com/seqkv/seqkv/internal/store/bundled/consensus
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/log/consensus
         below-membership:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,log/wal,log/consensus}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/membership
         below-partition:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,log/wal,log/consensus,membership}/**"
           deny:
-            - pkg: github.com/seqkv/seqkv/internal/store/bundled/partition
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/log/partition
         below-barrier:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,log/wal,log/consensus,membership,log/partition}/**"
           deny:
-            - pkg: github.com/seqkv/seqkv/internal/store/bundled/barrier
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/log/barrier
         below-feed:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,log/wal,log/consensus,membership,log/partition,log/barrier}/**"
           deny:
-            - pkg: github.com/seqkv/seqkv/internal/store/bundled/feed
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/log/feed
         below-rowcache:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,log/wal,log/consensus,membership,log/partition,log/barrier,log/feed,log/recent}/**"
           deny:
-            - pkg: github.com/seqkv/seqkv/internal/store/bundled/rowcache
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/storage/rowcache
         below-tableindex:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,log/wal,log/consensus,membership,log/partition,log/barrier,log/feed,log/recent,storage/rowcache}/**"
           deny:
-            - pkg: github.com/seqkv/seqkv/internal/store/bundled/tableindex
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/storage/tableindex
         below-engine:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache,tableindex}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,log/wal,log/consensus,membership,log/partition,log/barrier,log/feed,log/recent,storage/rowcache,storage/tableindex}/**"
           deny:
-            - pkg: github.com/seqkv/seqkv/internal/store/bundled/engine
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/storage/engine
         below-shard:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache,tableindex,engine}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,log/wal,log/consensus,membership,log/partition,log/barrier,log/feed,log/recent,storage/rowcache,storage/tableindex,storage/engine}/**"
           deny:
-            - pkg: github.com/seqkv/seqkv/internal/store/bundled/shard
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/storage/shard
         below-router:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache,tableindex,engine,shard}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,log/wal,log/consensus,membership,log/partition,log/barrier,log/feed,log/recent,storage/rowcache,storage/tableindex,storage/engine,storage/shard}/**"
           deny:
-            - pkg: github.com/seqkv/seqkv/internal/store/bundled/router
+            - pkg: github.com/seqkv/seqkv/internal/store/bundled/relay/router
         below-admin:
           list-mode: lax
           files:
-            - "**/bundled/{waitlist,codec,transport,topology,datadir,wal,consensus,membership,partition,barrier,feed,recent,rowcache,tableindex,engine,shard,router}/**"
+            - "**/bundled/{waitlist,codec,transport,topology,datadir,log/wal,log/consensus,membership,log/partition,log/barrier,log/feed,log/recent,storage/rowcache,storage/tableindex,storage/engine,storage/shard,relay/router}/**"
           deny:
             - pkg: github.com/seqkv/seqkv/internal/store/bundled/admin
   exclusions:

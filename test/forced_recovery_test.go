@@ -24,7 +24,7 @@ import (
 	"github.com/seqkv/seqkv/internal/platform"
 	"github.com/seqkv/seqkv/internal/store/bundled"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/consensus"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/harness"

@@ -57,7 +57,7 @@ var plantedBugs = []plantedBug{
 		rules:  lostCommitRules, needsNodeSequencer: true,
 	},
 	{
-		name: "no guard", path: "internal/store/bundled/consensus/log.go",
+		name: "no guard", path: "internal/store/bundled/log/consensus/log.go",
 		original: "&& !r.log.hasEntry(required) {", replacement: "&& false {",
 		faults: []harness.Fault{harness.LoseDrainedEntries},
 		rules:  lostCommitRules,
@@ -92,7 +92,7 @@ var plantedBugs = []plantedBug{
 		rules:       []history.Rule{history.RuleNoEffect}, hasContention: true,
 	},
 	{
-		name: "verdict before fsync", path: "internal/store/bundled/wal/segments.go",
+		name: "verdict before fsync", path: "internal/store/bundled/log/wal/segments.go",
 		original: "err := f.handle.SyncData(); err != nil {",
 		// Stores that lost the start of their logs too would rightly refuse to serve, which leaves no answer to check.
 		replacement: "err := error(nil); (offset < 1<<14 || len(data) > 1<<19) && f.handle.SyncData() != nil {",
@@ -117,7 +117,7 @@ var plantedBugs = []plantedBug{
 		rules:  []history.Rule{history.RuleExpiredKey}, hasDeadlines: true,
 	},
 	{
-		name: "stale read", path: "internal/store/bundled/router/read.go",
+		name: "stale read", path: "internal/store/bundled/relay/router/read.go",
 		original: "round, answerIndex, err := r.config.Barrier.Start(",
 		replacement: "if known := r.getKnownHead(); known.Sequence > 0 && len(early.parts) == 0 { return known, nil }; " +
 			"round, answerIndex, err := r.config.Barrier.Start(",
@@ -127,7 +127,7 @@ var plantedBugs = []plantedBug{
 		rules: []history.Rule{history.RuleFreshRead},
 	},
 	{
-		name: "missed recent write", path: "internal/store/bundled/recent/overlay.go",
+		name: "missed recent write", path: "internal/store/bundled/log/recent/overlay.go",
 		original:    "write.version > version {",
 		replacement: "write.version > version+1 {",
 		options:     shardedOptions,

@@ -12,7 +12,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/bundled/engine"
+	"github.com/seqkv/seqkv/internal/store/bundled/storage/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wire"

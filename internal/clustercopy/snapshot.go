@@ -18,7 +18,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/admin"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
-	"github.com/seqkv/seqkv/internal/store/bundled/shard"
+	"github.com/seqkv/seqkv/internal/store/bundled/storage/shard"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/client"
 	"github.com/seqkv/seqkv/internal/timing"

@@ -30,8 +30,8 @@ const (
 	staleRead = `(?m)^fresh-read:`
 	wrongRow  = `(?m)^snapshot:`
 
-	engineDirectory = "internal/store/bundled/engine"
-	recentDirectory = "internal/store/bundled/recent"
+	engineDirectory = "internal/store/bundled/storage/engine"
+	recentDirectory = "internal/store/bundled/log/recent"
 )
 
 // plantedBug replaces the only occurrence of original below directory.
@@ -92,7 +92,7 @@ var plantedBugs = []plantedBug{
 		layout: "three", faults: "partition-pair", expected: staleRead,
 	},
 	{
-		name: "forwarded-shard-missed", directory: "internal/store/bundled/feed",
+		name: "forwarded-shard-missed", directory: "internal/store/bundled/log/feed",
 		original: "appendChanges(p.decoders, ", replacement: "appendChanges(p.decoders[min(1, len(p.decoders)):], ",
 		layout: "forwarding", faults: "delay", expected: wrongRow,
 	},
@@ -122,12 +122,12 @@ var plantedBugs = []plantedBug{
 		layout: "sharded", faults: "crash", expected: wrongRow,
 	},
 	{
-		name: "recent-copy-ahead-of-snapshot", directory: "internal/store/bundled/router",
+		name: "recent-copy-ahead-of-snapshot", directory: "internal/store/bundled/relay/router",
 		original: "hasAnswer && result.Version <= r.version &&", replacement: "hasAnswer &&",
 		layout: "sharded", faults: "delay", expected: wrongRow,
 	},
 	{
-		name: "recent-read-at-uncommitted-version", directory: "internal/store/bundled/barrier",
+		name: "recent-read-at-uncommitted-version", directory: "internal/store/bundled/log/barrier",
 		original: "reply.Writes = writes\n",
 		replacement: "reply.Writes = writes\n" +
 			"if status := local.Log.GetStatus(); status.LastIndex > status.CommitIndex && committed.Sequence%16 == 0 {\n" +
@@ -223,7 +223,7 @@ var plantedBugs = []plantedBug{
 		layout: "automatic", faults: "crash", expected: `(?m)^(snapshot|fresh-read):`,
 	},
 	{
-		name: "table-import-ends-early", directory: "internal/store/bundled/engine",
+		name: "table-import-ends-early", directory: "internal/store/bundled/storage/engine",
 		original: "return e.base.Load().stamp >= i.tables.completeStamp", replacement: "return true",
 		layout: "table-import", faults: "lose-storage", expected: `(?m)^(snapshot|fresh-read):`,
 	},
@@ -252,19 +252,19 @@ var plantedBugs = []plantedBug{
 		layout: "large", faults: "crash-restart", expected: wrongRow,
 	},
 	{
-		name: "cache-index-skips-deletes", directory: "internal/store/bundled/tableindex",
+		name: "cache-index-skips-deletes", directory: "internal/store/bundled/storage/tableindex",
 		original:    "(c.sequence < c.merger.sequence ||",
 		replacement: "((c.sequence < c.merger.sequence && c.kind != pebble.InternalKeyKindDelete) ||",
 		layout:      "large", faults: "pause", expected: wrongRow,
 	},
 	{
-		name: "cache-filter-omits-some-keys", directory: "internal/store/bundled/tableindex",
+		name: "cache-filter-omits-some-keys", directory: "internal/store/bundled/storage/tableindex",
 		original:    "if key[0] != w.policy.Keyspace {",
 		replacement: "if key[0] != w.policy.Keyspace || key[len(key)-1] == '5' {",
 		layout:      "large", faults: "pause", expected: wrongRow,
 	},
 	{
-		name: "cache-misses-in-reverse-order", directory: "internal/store/bundled/shard",
+		name: "cache-misses-in-reverse-order", directory: "internal/store/bundled/storage/shard",
 		original:    "results, replyID = results[:len(missIndexes)],",
 		replacement: "slices.Reverse(results[:len(missIndexes)])\nresults, replyID = results[:len(missIndexes)],",
 		layout:      "large-sharded", faults: "pause", expected: wrongRow,
@@ -321,7 +321,7 @@ var plantedBugs = []plantedBug{
 		layout: "three", faults: "clock-jump", expected: `^progress: expected that the former latency returns`,
 	},
 	{
-		name: "long-snapshot-sees-later-commits", directory: "internal/store/bundled/shard",
+		name: "long-snapshot-sees-later-commits", directory: "internal/store/bundled/storage/shard",
 		original: "result := p.export.Read(ctx, request)",
 		replacement: "latest, err := d.engine.OpenExport(nil)\nif err != nil {\n" +
 			"return store.NewFailedResult(err)\n}\n" +

@@ -16,7 +16,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/frontend/frontendtest"
 	"github.com/seqkv/seqkv/internal/security"
-	"github.com/seqkv/seqkv/internal/store/bundled/engine"
+	"github.com/seqkv/seqkv/internal/store/bundled/storage/engine"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/seqkvtest"
 )

@@ -16,10 +16,10 @@ var CachePaths = map[string]Patch{
 	"saved-cache-list": {Path: enginePath, Original: "pages = append(pages, page)"},
 	"saved-rows":       {Path: enginePath, Original: "return w.loadPage(bytes.Clone(iterator.Value()),"},
 	"warm-copy":        {Path: enginePath, Original: "return e.reportError(e.newWarmer(ctx,"},
-	"second-reply":     {Path: "internal/store/bundled/router", Original: "*s.misses[index] = result"},
+	"second-reply":     {Path: "internal/store/bundled/relay/router", Original: "*s.misses[index] = result"},
 }
 
-const enginePath = "internal/store/bundled/engine"
+const enginePath = "internal/store/bundled/storage/engine"
 
 // countPathSource is added to each package of CachePaths.
 const countPathSource = `package %s
@@ -32,12 +32,12 @@ func countPath(name string) { process.PathCounts[name]++ }
 var cachePatches = []Patch{
 	// A layout can have a budget below the least --memory.
 	{
-		"internal/store/bundled/shard", "MemoryBytes: m.config.MemoryBytes,",
+		"internal/store/bundled/storage/shard", "MemoryBytes: m.config.MemoryBytes,",
 		"MemoryBytes: getSimulatedStorageBytes(m.config.MemoryBytes),",
 	},
 	// The delay stands in for a queue of frames that outlasts a checkpoint.
 	{
-		"internal/store/bundled/shard", "data.queueSharedRanges(shared)",
+		"internal/store/bundled/storage/shard", "data.queueSharedRanges(shared)",
 		"runAfterSharingDelay(func() { data.queueSharedRanges(shared) })",
 	},
 }

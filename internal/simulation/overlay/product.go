@@ -30,15 +30,15 @@ var initialVersionPatch = Patch{
 
 // storageDelayPatch stands in for the CPU time of storage, which is not simulated.
 var storageDelayPatch = Patch{
-	"internal/store/bundled/shard", "d.engine.SetCaughtUp(", "simulateStorageDelay()\nd.engine.SetCaughtUp(",
+	"internal/store/bundled/storage/shard", "d.engine.SetCaughtUp(", "simulateStorageDelay()\nd.engine.SetCaughtUp(",
 }
 
 // tableImportPatches stand in for the size of a shard whose import writes tables.
 var tableImportPatches = []Patch{
-	{"internal/store/bundled/shard", "written := newWriteSet(", "j.target.SimulateLargeStart(j.ctx)\nwritten := newWriteSet("},
-	{"internal/store/bundled/shard", "size := dump.SizeVT()", "j.target.SimulateLargePage()\nsize := dump.SizeVT()"},
+	{"internal/store/bundled/storage/shard", "written := newWriteSet(", "j.target.SimulateLargeStart(j.ctx)\nwritten := newWriteSet("},
+	{"internal/store/bundled/storage/shard", "size := dump.SizeVT()", "j.target.SimulateLargePage()\nsize := dump.SizeVT()"},
 	{
-		"internal/store/bundled/shard", "pages = d.engine.NewRowReader(",
+		"internal/store/bundled/storage/shard", "pages = d.engine.NewRowReader(",
 		"options.MaxBytes = engine.GetSimulatedPageBytes(pageBytes)\npages = d.engine.NewRowReader(",
 	},
 }
@@ -53,7 +53,7 @@ var reducedConstants = []Patch{
 	{"internal/store", "defaultTruncationPointBytes", "16 << 10"},
 	{"internal/store/bundled", "maxSegmentBytes", "128 << 10"},
 	{"internal/store/bundled", "zeroFillStepBytes", "64 << 10"},
-	{"internal/store/bundled/partition", "minMulticastBytes", "100"},
+	{"internal/store/bundled/log/partition", "minMulticastBytes", "100"},
 	{"internal/lane", "MaxSmallBytes", "256"},
 	{"internal/lane", "MaxMediumBytes", "8 << 10"},
 	{"internal/lane", "minFragmentBytes", "64"},
@@ -74,8 +74,8 @@ func (o *Overlay) setConstant(constant Patch) error {
 func (o *Overlay) patchProduct() error {
 	o.files[filepath.Join(o.moduleRoot, "internal/simulation/process/bind.go")] = bindSource
 	o.files[filepath.Join(o.moduleRoot, "internal/wire/simulation.go")] = wireSource
-	o.files[filepath.Join(o.moduleRoot, "internal/store/bundled/shard/simulation.go")] = shardSource
-	o.files[filepath.Join(o.moduleRoot, "internal/store/bundled/engine/simulation.go")] = engineSource
+	o.files[filepath.Join(o.moduleRoot, "internal/store/bundled/storage/shard/simulation.go")] = shardSource
+	o.files[filepath.Join(o.moduleRoot, "internal/store/bundled/storage/engine/simulation.go")] = engineSource
 	for _, name := range replacedFiles {
 		o.files[filepath.Join(o.moduleRoot, "internal/wire", name)] = ""
 	}

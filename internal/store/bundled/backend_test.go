@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pb"
-	"github.com/seqkv/seqkv/internal/store/bundled/barrier"
-	"github.com/seqkv/seqkv/internal/store/bundled/partition"
-	"github.com/seqkv/seqkv/internal/store/bundled/shard"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/barrier"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/storage/shard"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/txn"
 )

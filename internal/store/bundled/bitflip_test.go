@@ -10,7 +10,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/pb"
-	"github.com/seqkv/seqkv/internal/store/bundled/engine"
+	"github.com/seqkv/seqkv/internal/store/bundled/storage/engine"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/wire"
 )

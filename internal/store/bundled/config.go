@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/store/bundled/engine"
+	"github.com/seqkv/seqkv/internal/store/bundled/storage/engine"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )

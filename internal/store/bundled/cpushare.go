@@ -8,7 +8,7 @@ import (
 	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/platform"
-	"github.com/seqkv/seqkv/internal/store/bundled/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/partition"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )

@@ -1,6 +1,7 @@
 // Package bundled is the bundled store.Backend. It creates, connects and stops the packages below it,
 // which own all state. Each imports only those listed before it: waitlist, codec, transport, topology,
 // datadir, wal, consensus, membership, partition, barrier, feed, recent, shard, router, admin.
+// The directories log, storage and relay have the packages of the three roles.
 //
 // The queue is a set of Raft groups, the partitions. Partition 0 also has the commit log, the lease
 // and the topology, which assigns partitions and shards to processes. The default layout is one

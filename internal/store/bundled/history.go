@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/store/bundled/barrier"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/barrier"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"

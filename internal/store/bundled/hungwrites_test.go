@@ -13,7 +13,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/consensus"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 )
 

@@ -15,7 +15,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
-	"github.com/seqkv/seqkv/internal/store/bundled/feed"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/feed"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/txn"

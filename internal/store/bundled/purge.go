@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/store/bundled/partition"
-	"github.com/seqkv/seqkv/internal/store/bundled/shard"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/storage/shard"
 )
 
 type purge struct {

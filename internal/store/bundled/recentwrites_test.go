@@ -15,9 +15,9 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/store/bundled/barrier"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/barrier"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/recent"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
-	"github.com/seqkv/seqkv/internal/store/bundled/recent"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/txn"

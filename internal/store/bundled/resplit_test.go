@@ -14,7 +14,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/codec"
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
-	"github.com/seqkv/seqkv/internal/store/bundled/engine"
+	"github.com/seqkv/seqkv/internal/store/bundled/storage/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/txn"

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
-	"github.com/seqkv/seqkv/internal/store/bundled/wal"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/wal"
 	"github.com/seqkv/seqkv/internal/store/storetest"
 	"github.com/seqkv/seqkv/internal/txn"
 )

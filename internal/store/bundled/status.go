@@ -6,7 +6,7 @@ import (
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
-	"github.com/seqkv/seqkv/internal/store/bundled/router"
+	"github.com/seqkv/seqkv/internal/store/bundled/relay/router"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
-	"github.com/seqkv/seqkv/internal/store/bundled/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/txn"

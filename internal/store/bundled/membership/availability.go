@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/consensus"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/txn"
 )

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/consensus"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/wakeup"
 	"github.com/seqkv/seqkv/internal/wire"

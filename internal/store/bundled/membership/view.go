@@ -6,7 +6,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/bundled/consensus"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/consensus"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"

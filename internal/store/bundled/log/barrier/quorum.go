@@ -1,0 +1,238 @@
+package barrier
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/seqkv/seqkv/internal/flow"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/consensus"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/wire"
+)
+
+const (
+	// maxRounds limits the rounds in flight. Further requests share the next one.
+	maxRounds = 2 * PacedFrameCount
+	// maxNearRounds is that limit where the round trip is so short that it paces the rounds by itself.
+	maxNearRounds = 2
+)
+
+// WriteIndex answers queries for recent writes. recent.Indexer implements it.
+type WriteIndex interface {
+	Answer(head partition.Head, queries [][]byte, done func(*clusterpb.RecentWrites))
+}
+
+// Quorum is the Barrier that asks a majority of partition 0.
+type Quorum struct {
+	ctx      context.Context
+	getView  func() *membership.View
+	replicas partition.Source
+	index    WriteIndex
+
+	intervals intervalController
+	// namedInterval is the last interval that the replicas have named, in nanoseconds.
+	namedInterval  atomic.Int64
+	roleGeneration atomic.Uint64
+
+	// mutex guards the pacing of the rounds.
+	mutex         sync.Mutex
+	next          *Round
+	inFlightCount int
+	pacer         flow.Pacer
+	isTimerSet    bool
+	selector      replicaSelector
+}
+
+// NewQuorum returns a Quorum whose rounds fail once ctx ends. index may be nil if replicas never has partition 0.
+func NewQuorum(
+	ctx context.Context, getView func() *membership.View, replicas partition.Source, index WriteIndex,
+) *Quorum {
+	return &Quorum{
+		ctx: ctx, getView: getView, replicas: replicas, index: index, pacer: flow.Pacer{InFlightCount: PacedFrameCount},
+	}
+}
+
+// Start implements Barrier.
+func (b *Quorum) Start(request Request) (round *Round, answerIndex int, err error) {
+	view := b.getView()
+	if view.IsQuorumUnreachable {
+		return nil, 0, ErrQuorumUnreachable
+	}
+	if !request.IsFresh && b.canAnswerLocally(request.MinSequence) {
+		round = b.newRound()
+		answerIndex, round.onFinish = round.addRequest(request), func() {}
+		onFailure := func(err error) { round.finish(Result{}, err) }
+		b.startProbe(&probe{round: round, mode: consensus.ReadUnconfirmed, onFailure: onFailure}, view, []string{view.Local.Name})
+		return round, answerIndex, nil
+	}
+	b.mutex.Lock()
+	if b.next == nil {
+		b.next = b.newRound()
+		b.next.isPaced = true
+	}
+	round = b.next
+	answerIndex = round.addRequest(request)
+	b.sendAndUnlock()
+	return round, answerIndex, nil
+}
+
+// canAnswerLocally reports whether the local replica would answer queries through the batch with minSequence.
+func (b *Quorum) canAnswerLocally(minSequence uint64) bool {
+	local := b.replicas.GetReplica(0)
+	if local == nil {
+		return false
+	}
+	vote, _ := local.Log.GetReadVote(consensus.ReadUnconfirmed)
+	return vote.Index != 0 && local.GetHead(vote.Index).Sequence >= minSequence
+}
+
+// getMaxInterval returns flow.Pacer.MaxInterval for the rounds.
+func getMaxInterval(view *membership.View) time.Duration {
+	leader := view.GetLeader(0)
+	nearest := leader.Peer
+	if leader.IsLocal {
+		for _, name := range listReplicas(view) {
+			if follower := view.Peers[name]; follower != nil &&
+				(nearest == nil || follower.GetRoundTrip() < nearest.GetRoundTrip()) {
+				nearest = follower
+			}
+		}
+	}
+	if nearest == nil {
+		return 0
+	}
+	return nearest.GetCoalescingInterval()
+}
+
+// sendAndUnlock sends the next round, if there is one and it is due, and releases b.mutex.
+func (b *Quorum) sendAndUnlock() {
+	round := b.next
+	if round == nil || b.isTimerSet {
+		b.mutex.Unlock()
+		return
+	}
+	view, now := b.getView(), time.Now()
+	b.pacer.MinInterval, b.pacer.MaxInterval = b.GetMinInterval(), getMaxInterval(view)
+	maxCount := maxRounds
+	if b.pacer.MaxInterval == 0 {
+		maxCount = maxNearRounds
+	} else if named := time.Duration(b.namedInterval.Load()); named > b.pacer.MaxInterval {
+		b.pacer.MaxInterval = named
+	}
+	if delay := b.pacer.RequestSend(now); delay > 0 || b.inFlightCount >= maxCount {
+		if b.isTimerSet = delay > 0; b.isTimerSet {
+			time.AfterFunc(delay, b.sendDelayedRound)
+		}
+		b.mutex.Unlock()
+		return
+	}
+	b.next = nil
+	b.pacer.ObserveSend(now)
+	b.inFlightCount++
+	selected := b.selector.selectReplicas(view, round.isFresh, b.pacer.MinInterval > minInterval)
+	b.mutex.Unlock()
+	b.sendRound(round, view, selected, now)
+}
+
+func (b *Quorum) sendDelayedRound() {
+	b.mutex.Lock()
+	b.isTimerSet = false
+	b.sendAndUnlock()
+}
+
+// sendRound makes the first probe, and starts retryRound if that fails or is late.
+func (b *Quorum) sendRound(round *Round, view *membership.View, selected selection, now time.Time) {
+	leader, timeout := view.GetLeader(0), selected.timeout
+	if leader.Peer != nil && !selected.omitsLeader {
+		timeout += 2 * leader.Peer.GetRoundTrip()
+	}
+	var isRetrying atomic.Bool
+	retry := func(err error) {
+		if !isRetrying.Swap(true) {
+			retriedRounds.Inc()
+			go b.retryRound(round, err)
+		}
+	}
+	// The timer starts last, because its retry can finish round before this function continues.
+	var timer atomic.Pointer[time.Timer]
+	round.onFinish = func() {
+		if started := timer.Load(); started != nil {
+			started.Stop()
+		}
+		b.observeFinish(round, time.Since(now))
+	}
+	timer.Store(time.AfterFunc(timeout, func() {
+		if selected.omitsLeader {
+			b.mutex.Lock()
+			b.selector.observeFollowerFailure()
+			b.mutex.Unlock()
+		} else if caller := leader.Peer.GetLink(membership.LinkControl); caller != nil && caller.GetIdleTime() >= timeout {
+			leader.Peer.MarkSuspect()
+		}
+		retry(errProbeTimeout)
+	}))
+	if round.isFresh && !selected.omitsLeader && isLeaderSuspect(view, now) {
+		if retry(membership.ErrNoLeader); selected.mode == consensus.ReadConfirmedByLeader {
+			return
+		}
+	}
+	first := &probe{round: round, mode: selected.mode, onFailure: retry}
+	if selected.mode == consensus.ReadConfirmedByMajority {
+		first.onFollowerVotes = func(isConfirmed bool) {
+			duration := time.Since(now)
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			if !isConfirmed {
+				b.selector.observeFollowerFailure()
+			} else if !selected.omitsLeader || !isRetrying.Load() {
+				b.selector.observeFollowers(duration, duration-cmp.Or(round.duration, duration), !selected.omitsLeader)
+			}
+		}
+	}
+	b.startProbe(first, view, selected.names)
+}
+
+func isLeaderSuspect(view *membership.View, now time.Time) bool {
+	leader := view.GetLeader(0)
+	return leader.Peer.IsSuspect(now) || !view.IsLive(leader.Name)
+}
+
+// observeFinish lets the next round follow round, which was sent duration ago.
+func (b *Quorum) observeFinish(round *Round, duration time.Duration) {
+	if round.result.interval != 0 {
+		b.namedInterval.Store(int64(round.result.interval))
+	}
+	if round.isFresh && round.result.isWithoutLeader {
+		followerRounds.Inc()
+	}
+	b.mutex.Lock()
+	b.inFlightCount--
+	if round.duration = duration; round.err == nil {
+		b.pacer.ObserveRoundTrip(duration)
+		if round.isFresh {
+			b.selector.observeRound(duration)
+		}
+	}
+	b.sendAndUnlock()
+}
+
+// ServeBarrier answers the transport.TypeBarrier request of a peer that does not reach the leader.
+func (b *Quorum) ServeBarrier(conn *wire.Conn, frame wire.Frame) error {
+	if _, err := b.replicas.RequireReplica(0); err != nil {
+		return err
+	}
+	round, _, err := b.Start(Request{IsFresh: true, isForwarded: true})
+	if err != nil {
+		return err
+	}
+	go func() {
+		result, err := round.Await(conn.Context())
+		conn.Reply(frame, &clusterpb.Head{Sequence: result.Sequence, Version: result.Version, RoleGeneration: result.roleGeneration}, err)
+	}()
+	return nil
+}
