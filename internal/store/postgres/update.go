@@ -15,9 +15,10 @@ const maxUpdateAttempts = 32
 
 // Update implements store.Log. It has its own connection, so it never waits behind a round.
 func (g *Gateway) Update(ctx context.Context, update *pb.Update) (*pb.State, error) {
-	if update.Kind == pb.Update_KIND_BULK_LOAD {
+	switch update.Kind {
+	case pb.Update_KIND_BULK_LOAD:
 		return nil, txn.ErrIncompatible.Withf("a bulk load requires the bundled store, but this cluster is on PostgreSQL")
-	} else if update.Kind == pb.Update_KIND_REPLICATION {
+	case pb.Update_KIND_REPLICATION:
 		return nil, txn.ErrIncompatible.Withf("a standby cluster requires the bundled store, but this cluster is on PostgreSQL")
 	}
 	ctx, cancel := g.database.limitContext(ctx, roundTimeout)
