@@ -87,6 +87,8 @@ var plantedBugs = []plantedBug{
 		"len(r.positions)) {\n\t\treturn positionUnknown", "len(r.positions)) {\n\t\treturn 0"},
 	{"entries with one ID wait apart", "resolver", "resolver/detachedread.go",
 		"if waiting == nil || waiting.read.isFinished ||", "if true ||"},
+	{"query does not wait for the read of its outcome", "resolver", "resolver/detachedread.go",
+		" && record == nil && !waiting.needsOutcome)", " && record == nil)"},
 	{"failed read of an outcome counts as no outcome", "resolver", "resolver/detachedread.go",
 		" &&\n\t\t\t!hasID(b.unreadableIDs, waiting.id) {", " {"},
 	{"resend ignores the writes during its wait", "resolver", "resolver/detachedread.go",
