@@ -46,6 +46,8 @@ type Options struct {
 	Concurrency int
 	// YieldsToErasure lets an erasure end the snapshot. Otherwise the erasure waits for Close.
 	YieldsToErasure bool
+	// IsForStandby names the copy in the audit log. Without it, that has an archive base if YieldsToErasure, or a backup.
+	IsForStandby bool
 }
 
 // Snapshot is the state of a cluster after one batch. Each store that has applied it keeps it, also after its shards have
@@ -150,6 +152,7 @@ func (s *Snapshot) pinShards(ctx context.Context, cluster *client.Client, operat
 	s.Sequence = head.Sequence
 	reports, errs := s.broadcast(ctx, &clusterpb.PinRequest{
 		Kind: clusterpb.PinRequest_KIND_CREATE, Id: s.id, Sequence: s.Sequence, YieldsToErasure: options.YieldsToErasure,
+		IsForStandby: options.IsForStandby,
 	})
 	for index, h := range s.holders {
 		if report := &reports[index]; errs[index] == nil {

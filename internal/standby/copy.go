@@ -80,7 +80,8 @@ func (f *follower) continueCopy(ctx context.Context) error {
 
 // copySlice copies about sliceBytes of rows, or all that remain if those are less than minBytes.
 func (f *follower) copySlice(ctx context.Context, sliceBytes, minBytes int64) error {
-	snapshot, err := clustercopy.OpenSnapshot(ctx, f.primary.Client, clustercopy.Options{YieldsToErasure: true})
+	snapshot, err := clustercopy.OpenSnapshot(ctx, f.primary.Client,
+		clustercopy.Options{YieldsToErasure: true, IsForStandby: true})
 	if err != nil {
 		return err
 	}

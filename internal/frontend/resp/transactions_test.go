@@ -143,7 +143,7 @@ func TestFailedMultiBlockOfAPipelineHasNoEffect(t *testing.T) {
 	for reason, refusal := range map[string]*txn.Error{
 		"-DISK_FULL ": txn.ErrDiskFull, "-OVERLOADED ": (&txn.Refusal{Key: hotKey}).NewError(),
 	} {
-		var committedKeys []string
+		commits := make(chan []string, 16)
 		database := &frontendtest.Database{}
 		database.OnCommit = func(_ context.Context, transaction *txn.Transaction) (*txn.Outcome, error) {
 			var keys []string
@@ -153,7 +153,7 @@ func TestFailedMultiBlockOfAPipelineHasNoEffect(t *testing.T) {
 			if slices.Contains(keys, "hot") {
 				return nil, refusal
 			}
-			committedKeys = append(committedKeys, keys...)
+			commits <- keys
 			return &txn.Outcome{Status: txn.StatusCommitted}, nil
 		}
 		replies := connect(t, startServer(t, security.Policy{}, database).address).callPipeline(
@@ -162,6 +162,10 @@ func TestFailedMultiBlockOfAPipelineHasNoEffect(t *testing.T) {
 		require.Equal(t, []string{"+OK", "+OK", "+QUEUED", "+QUEUED", "+OK", "+QUEUED", "+QUEUED", "*2 +OK +OK"},
 			slices.Delete(replies, 4, 5))
 		require.Len(t, database.GetTransactions()[0].Mutations, 5)
+		var committedKeys []string
+		for len(commits) > 0 {
+			committedKeys = append(committedKeys, <-commits...)
+		}
 		require.Equal(t, []string{"a", "c", "d"}, committedKeys)
 	}
 }

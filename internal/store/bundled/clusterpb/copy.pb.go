@@ -89,8 +89,10 @@ type PinRequest struct {
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// For KIND_CREATE: an erasure ends the pin instead of waiting for it.
 	YieldsToErasure bool `protobuf:"varint,4,opt,name=yields_to_erasure,json=yieldsToErasure,proto3" json:"yields_to_erasure,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Names the action in the audit log: a copy that yields to an erasure is otherwise the base of an archive.
+	IsForStandby  bool `protobuf:"varint,5,opt,name=is_for_standby,json=isForStandby,proto3" json:"is_for_standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PinRequest) Reset() {
@@ -147,6 +149,13 @@ func (x *PinRequest) GetSequence() uint64 {
 func (x *PinRequest) GetYieldsToErasure() bool {
 	if x != nil {
 		return x.YieldsToErasure
+	}
+	return false
+}
+
+func (x *PinRequest) GetIsForStandby() bool {
+	if x != nil {
+		return x.IsForStandby
 	}
 	return false
 }
@@ -480,13 +489,14 @@ var File_seqkv_cluster_v1_copy_proto protoreflect.FileDescriptor
 
 const file_seqkv_cluster_v1_copy_proto_rawDesc = "" +
 	"\n" +
-	"\x1bseqkv/cluster/v1/copy.proto\x12\x10seqkv.cluster.v1\x1a\x1eseqkv/cluster/v1/cluster.proto\"\x81\x02\n" +
+	"\x1bseqkv/cluster/v1/copy.proto\x12\x10seqkv.cluster.v1\x1a\x1eseqkv/cluster/v1/cluster.proto\"\xa7\x02\n" +
 	"\n" +
 	"PinRequest\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.seqkv.cluster.v1.PinRequest.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12*\n" +
-	"\x11yields_to_erasure\x18\x04 \x01(\bR\x0fyieldsToErasure\"d\n" +
+	"\x11yields_to_erasure\x18\x04 \x01(\bR\x0fyieldsToErasure\x12$\n" +
+	"\x0eis_for_standby\x18\x05 \x01(\bR\fisForStandby\"d\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_CREATE\x10\x01\x12\x0e\n" +

@@ -29,6 +29,7 @@ func (m *PinRequest) CloneVT() *PinRequest {
 	r.Id = m.Id
 	r.Sequence = m.Sequence
 	r.YieldsToErasure = m.YieldsToErasure
+	r.IsForStandby = m.IsForStandby
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -185,6 +186,9 @@ func (this *PinRequest) EqualVT(that *PinRequest) bool {
 		return false
 	}
 	if this.YieldsToErasure != that.YieldsToErasure {
+		return false
+	}
+	if this.IsForStandby != that.IsForStandby {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -409,6 +413,16 @@ func (m *PinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsForStandby {
+		i--
+		if m.IsForStandby {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.YieldsToErasure {
 		i--
@@ -739,6 +753,9 @@ func (m *PinRequest) SizeVT() (n int) {
 	if m.YieldsToErasure {
 		n += 2
 	}
+	if m.IsForStandby {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -961,6 +978,26 @@ func (m *PinRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.YieldsToErasure = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForStandby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForStandby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1817,6 +1854,26 @@ func (m *PinRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.YieldsToErasure = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForStandby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForStandby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

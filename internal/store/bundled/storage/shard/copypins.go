@@ -80,11 +80,26 @@ func (p *pin) getIntactRanges() (rows, slots txn.RangeSet) {
 	return p.copies.served.GetRanges().Subtract(lost), slots
 }
 
+func getAuditAction(request *clusterpb.PinRequest) string {
+	switch {
+	case request.IsForStandby:
+		return "standby copy"
+	case request.YieldsToErasure:
+		return "archive base"
+	}
+	return "backup"
+}
+
 // ServePin answers a transport.TypePin request.
 func (m *Manager) ServePin(conn *wire.Conn, frame wire.Frame) error {
 	var request clusterpb.PinRequest
 	if err := conn.Parse(frame, &request); err != nil {
 		return err
+	}
+	if request.Kind == clusterpb.PinRequest_KIND_CREATE {
+		if err := conn.AuthorizeAction(getAuditAction(&request), "sequence", request.Sequence); err != nil {
+			return err
+		}
 	}
 	defer sendKeepalives(conn, frame.Type)()
 	data, report := m.data.Load(), &clusterpb.PinReport{}
