@@ -66,3 +66,97 @@ The log's machines were a third idle in the overload, so the limit was serial wo
 - Each replica answered 14,000 to 18,000 probes per second, and a third of the rounds were repeated after a fixed timeout.
 - One follower sent all streams to storage, 110 MB/s, and it also ran the sequencer's standby.
 - Followers synced 205 to 350 times per second against the leader's 1,030, and had to ask for 4 to 8% of the blocks.
+
+## The brief's size
+
+`1b96f970`, which fixes those faults, alternated with `97845f1`; 30 s each. The 33 machines were kept from the target's cluster below.
+In its trials, 6 of the first 21 machines of 8 vCPUs and 7 of the first 25 hosts had lost more than a fifth of their CPU, and were left out.
+The release had opened its queue partitions. All checks passed, and no run had an epoch change or a fallback lookup.
+
+| | p50 ms | p99 ms | p99 of the median host | Failed of 1.8 million |
+|---|---|---|---|---|
+| New | 18.4, 16.8, 18.2 | **76, 117, 105** | 44, 39, 37 | 0, 0, 0 |
+| Probe, right after each | 15.0, 15.5, 16.0 | 54, 66, 46 | 34, 30, 35 | |
+| New against the probe (goal 1.25) | 1.23, 1.09, 1.14 | **1.42, 1.78, 2.31** | 1.31, 1.29, 1.06 | |
+| `97845f1` | 33.6, 32.0, 39.4 | 122, 95, 115 | | 52, 113, 197 |
+
+The first run by phase:
+
+| Phase | Mean ms | p99 ms |
+|---|---|---|
+| Transaction (p50 instead of the mean) | 18.0 / 22.1 / 38.8 | 44 / 78 / 145 |
+| Read, in the node | 8.2 / 11.0 / 18.3 | 25 / 45 / 94 |
+| - barrier, with its pacing | 7.6 / 9.2 / 12.8 | 22 / 26 / 49 |
+| - read of a copy, in parallel | 2.6 / 3.8 / 6.6 | 13 / 19 / 38 |
+| Commit, in the node | 11.2 / 13.6 / 19.7 | 36 / 48 / 86 |
+| - wait for the sequencer | 1.5 | 6 |
+| - commit of a batch, until the leader knows | 5.4 | 16 |
+| - - sync | 0.5 / 0.8 / 0.8 | 3 |
+
+| Median machine | Computing | Kernel and tunnel | Disk | Withheld (last) | Waiting | Packets received per second | MB/s sent (last) |
+|---|---|---|---|---|---|---|---|
+| Log | 15% | 24% | 1% | 7% (11%) | 52% | 9,200 | 18 (33) |
+| Store | 6% | 8% | 0% | 2% (25%) | 80% | 2,000 | 9 (15) |
+| Host | 20% | 22% | 0% | 6% (33%) | 50% | 2,400 | 7 (7) |
+
+The p50 is half of the release's, and 3.1 times the limit from the round trip. **The p99 over all hosts is missed, and is no better
+than the release's.** It is the tail of two or three hosts that lost 23 to 45% of their CPU: the last had a p99 of 145, 430 and 207 ms.
+A host needs 500 µs per transaction, of which half is kernel and tunnel, so one that keeps half of its 4 vCPUs is nearly saturated. The
+probe has one process per host instead of 23, and suffers less.
+
+## The target
+
+`1b96f970`, 180,000 tx/s for 20 s, on the machines that the benchmark defines. Two log machines and five hosts were replaced. One run each,
+in this order; all checks passed.
+
+| Run | Committed per second | p50 ms | p99 ms | p99 of the median host | Failed |
+|---|---|---|---|---|---|
+| One log | 179,751 | 93 | 498 | 482 | 0.09% |
+| Probe | | 30.5 | 300 | 291 | |
+| `97845f1`, with its queue partitions | 179,837 | 70 | 369 | | 0.07% |
+| **Four queue partitions** | 180,205 | **46** | **153** | **96** | 0.07% |
+| Probe | | 18 | 71 | 61 | |
+| One log, with two changes of leader | 157,358 | 157 | | | 12% |
+
+The runs with one log had 2 and 0 fallback lookups, which are not explained.
+
+| Phase, mean ms | One log, first run | Four partitions | `97845f1` |
+|---|---|---|---|
+| Read, in the node | 48 / 52 / 58 | 27 / 32 / 65 | |
+| - barrier | 29 / 31 / 35 | **25** / 27 / 31 | |
+| - - wait for the index of recent writes | 6.9 | **11.3** | |
+| - read of a copy | 7.7 / 9.4 / 11.9 | 3.0 / 5.5 / 11.8 | |
+| Commit, in the node | 78 / 82 / 86 | 22 / 25 / 46 | |
+| - wait for the sequencer | 20.1 | 10.1 | 27.5 |
+| - commit of a batch | 22.7 | 4.8 | 3.3 |
+
+| Median machine: computing, kernel and tunnel, withheld, waiting | One log | Four partitions | `97845f1` |
+|---|---|---|---|
+| Log | 32, 24, 15, 35% | 16, 23, 6, 50% | 11, 20, 2, 60% |
+| Store | 8, 10, 4, 74% | 9, 11, 7, 66% | 21, 23, 5, 38% |
+| Host | 25, 20, 4, 44% | 27, 22, 3, 42% | |
+
+**One log does not carry the target on these machines, so the queue partitions stay.** Its machines then have a third of their time
+left, and the sequencer's serial stage was 62% busy, so any lost CPU forms a queue. The probe, which has one log too, had a p99 of 71 to
+300 ms.
+
+With partitions, the read is the longest phase. The index must fetch each batch's entries from the partitions before it can answer,
+and the interval between probes is at its limit of 8 ms. The next step is to index the entries when the sequencer drains them, or to
+let the partitions' replicas supply the recent writes.
+
+Automatic partitions were restored after these runs. In one run of `6742092d` on the brief's machines, the load opened three of them, and
+130,000 tx/s from 18 hosts then had a p50 of 37 ms and a p99 of 138 ms, with 0.03% failed. They have not opened under the load of
+relays alone on separate machines, and the target has not run with default settings.
+
+## Wrong guesses
+
+- One log was 14 ms faster than three partitions at 60,000 tx/s, and the release had refused 40% at the target on half the machines.
+  From that we removed the automatic partitions before one log had carried the target. On the full machines the release carried it,
+  and beat one log. The removal lasted 47 minutes.
+- Followers seemed to wait for missing blocks 63 and 88% of the time. That sum counts overlapping appends; 124 and 271 appends per second
+  waited 5 and 3 ms each.
+- A handover from the machine that loses most CPU was expected to help. Under load the leader is that machine, whichever it is.
+- Letting copies forward their streams was the first step that the earlier table called for. It relieves the follower (56 against 87 MB/s),
+  but in the only pair of runs the latency was no lower with it.
+
+These runs took 215 core-hours.
