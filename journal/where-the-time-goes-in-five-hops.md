@@ -70,7 +70,7 @@ The log's machines were a third idle in the overload, so the limit was serial wo
 ## The brief's size
 
 `1b96f970`, which fixes those faults, alternated with `97845f1`; 30 s each. The 33 machines were kept from the target's cluster below.
-In its trials, 6 of the first 21 machines of 8 vCPUs and 7 of the first 25 hosts had lost more than a fifth of their CPU, and were left out.
+In its trials, 6 of the first 21 machines of 8 vCPUs and 8 of the first 26 hosts had lost more than a fifth of their CPU, and were left out.
 The release had opened its queue partitions. All checks passed, and no run had an epoch change or a fallback lookup.
 
 | | p50 ms | p99 ms | p99 of the median host | Failed of 1.8 million |

@@ -1,7 +1,7 @@
 // A promise wrapper around the generated @grpc/grpc-js client that handles unknown outcomes.
 import { setTimeout as sleep } from "node:timers/promises";
 import { type CallOptions, type ChannelCredentials, Metadata, type ServiceError, credentials, status } from "@grpc/grpc-js";
-import { CommitRequest, type CommitResponse, type CreateSnapshotResponse, type DeepPartial, type Entry, KVServiceClient, type Outcome, type ReadResponse, ScanRequest, type ScanResponse } from "./gen/seqkv/v1/kv.js";
+import { CommitRequest, type CommitResponse, type CreateSnapshotResponse, type DeepPartial, type Entry, KVServiceClient, type Outcome, ReadRequest, type ReadResponse, ScanRequest, type ScanResponse } from "./gen/seqkv/v1/kv.js";
 
 /** The server answers within 5 s, so a longer silence means that the node or the network failed. */
 const CALL_TIMEOUT_MS = 6_000;
@@ -65,7 +65,8 @@ export class Client {
 
   /** Reads keys from one snapshot. The response has the transaction ID for a commit that follows. */
   read(keys: Buffer[]): Promise<ReadResponse> {
-    return this.callMethod<ReadResponse>((options, callback) => this.stub.read({ keys }, this.metadata, options, callback));
+    const request = ReadRequest.fromPartial({ keys });
+    return this.callMethod<ReadResponse>((options, callback) => this.stub.read(request, this.metadata, options, callback));
   }
 
   /**
