@@ -76,6 +76,18 @@ The first second beside a slow follower misses 1.25 times the p99 in two runs. I
 slowest. The reads of the 10 to 20 ms before the exclusion take two more hops. In a further run with four such faults, their first
 seconds had 48, 33, 31 and 42 ms, and the other 28 seconds 28 to 46. So this machine cannot show whether the goal is met.
 
+Six runs of `6190125b` and its parent on a quiet machine, with the flags of the first section, `--relays 4` and `--duration 5s`, p99 in ms:
+
+| Period | Runs | Largest ratio |
+|---|---|---|
+| No fault | 30.2, 23.4, 23.5, 22.9, 22.9, 22.8 | |
+| Follower, first second | 28.3, 26.4, 25.3, 26.5, 25.9, 26.1 | 1.16 |
+| Follower, first 5 s | 25.9, 23.6, 24.1, 25.2, 23.3, 23.9 | 1.10 |
+| Copy, first second | 26.6, 23.7, 23.2, 23.8, 24.1, **29.4** | 1.29 |
+| Copy, first 5 s | 26.6, 23.9, 24.0, 24.0, 24.1, **31.8** | 1.39 |
+
+In the last run, the p99 had risen to 28 to 36 ms three seconds before the copy was delayed, and stayed there after the fault.
+
 ## On separate machines
 
 The brief's size, 60,000 tx/s on 3 log machines, 12 stores and 18 hosts. Single runs, in which the probe had a p50 of 17 to 26 ms and a

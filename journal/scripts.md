@@ -152,6 +152,10 @@ On the quiet machine, alternated. Valkey had a primary and two replicas with `ap
 Valkey's runs lasted 2 s and had no warm-up. Each had a long stall, presumably while the replicas began their files, so its rates are too low. From the medians they would be about 27,000, and 105,000 to 137,000.
 So seqkv has seven times the rate of clients that wait for each script, but twice that of pipelining ones is not shown.
 
+Three runs of 12 s at `004fadb9`, on a host that withheld about a tenth of the CPU, gave Valkey 64,410, 75,222 and 87,636 per second with 16 scripts per wait.
+Right after each, seqkv committed 104,976, 154,877 and 133,558 of 200,000 offered, and refused the rest: 1.6, 2.1 and 1.5 times. At 100,000 its p99 was 636, 124 and 77 ms.
+One key with 20,000 read-modify-writes offered committed 54, 57 and 38% of one client's rate there.
+
 ### Trades beside scripts
 
 A later run of `scripts/bench-hard-traffic.sh` had 1.22, 1.18 and **1.33** times the p99. With 20,000 more trades instead of the scripts, one run had 1.53 times. So a script delays the others less than a trade does,

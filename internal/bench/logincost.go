@@ -20,13 +20,13 @@ const (
 )
 
 // missFunctions, in bundledPackage, load rows that are not in memory and give them to the other copies. The first two
-// have the same names in the previous release.
+// have the same names in the previous release, but without storage/.
 var missFunctions = []string{
-	"engine.(*reader).loadMisses",
-	"engine.(*Engine).mergeWindow",
-	"shard.(*Store).runSharing",
-	"shard.(*Store).runSharedRangeCaching",
-	"shard.(*Manager).ServeSharedRanges",
+	"storage/engine.(*reader).loadMisses",
+	"storage/engine.(*Engine).mergeWindow",
+	"storage/shard.(*Store).runSharing",
+	"storage/shard.(*Store).runSharedRangeCaching",
+	"storage/shard.(*Manager).ServeSharedRanges",
 }
 
 // LoginCost is the work of all stores for cache misses, divided by the number of logins.
@@ -75,7 +75,8 @@ func (r *runner) getLoginCost(
 // sumMissSamples returns the time of the samples in a CPU profile that have one of missFunctions on their stack.
 func sumMissSamples(cpuProfile *profile.Profile) (sum time.Duration) {
 	isMissLine := func(line profile.Line) bool {
-		return slices.Contains(missFunctions, strings.TrimPrefix(line.Function.Name, bundledPackage))
+		name := strings.TrimPrefix(line.Function.Name, bundledPackage)
+		return slices.Contains(missFunctions, name) || slices.Contains(missFunctions, "storage/"+name)
 	}
 	isMissLocation := func(location *profile.Location) bool { return slices.ContainsFunc(location.Line, isMissLine) }
 	for _, sample := range cpuProfile.Sample {
