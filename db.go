@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/seqkv/seqkv/internal/consumer"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/timing"
@@ -16,7 +17,8 @@ import (
 // DB is a connection to a cluster. It is safe for concurrent use; one per process is enough.
 // Every method except RunTransaction returns within 5 s, or earlier if its context ends.
 type DB struct {
-	backend backend
+	backend   backend
+	consumers consumer.Service
 	// node is nil after Dial, where the remote node does the admission control.
 	node     localNode
 	isClosed atomic.Bool

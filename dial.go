@@ -52,5 +52,5 @@ func DialWithConfig(ctx context.Context, config DialConfig) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &DB{backend: remote}, nil
+	return &DB{backend: remote, consumers: remote}, nil
 }

@@ -31,6 +31,9 @@ var (
 	// of ErrOverloaded names the resource or the key that has too much load.
 	ErrOverloaded = txn.ErrOverloaded
 	ErrDiskFull   = txn.ErrDiskFull
+	// ErrStandby means that the cluster is not the primary of its pair, and that this request has no effect. The message
+	// names the primary.
+	ErrStandby = txn.ErrStandby
 	// ErrUnavailable, ErrDeadlineExceeded and ErrCanceled mean that no answer arrived.
 	ErrUnavailable      = txn.ErrUnavailable
 	ErrDeadlineExceeded = txn.ErrDeadlineExceeded

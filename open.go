@@ -5,15 +5,18 @@ import (
 	"context"
 	"net"
 	"os"
+	"slices"
 	"time"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/internal/activity"
+	"github.com/seqkv/seqkv/internal/consumer"
 	"github.com/seqkv/seqkv/internal/flow"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
 	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/security"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -23,6 +26,9 @@ const (
 	noRelay       = "none"
 )
 
+// Archive is read access to what `seqkv archive` writes.
+type Archive = store.Archive
+
 // Config configures [Open]. Only StoreAddresses is required.
 type Config struct {
 	// StoreAddresses are host:port addresses of store processes. The node learns the others. Most of them
@@ -30,8 +36,22 @@ type Config struct {
 	StoreAddresses []string
 	// RelayAddress is the host:port of a `seqkv relay` on this machine, which saves each transaction two round trips.
 	// While that cannot serve, the node uses the store processes. The default is the variable SEQKV_RELAY, and
-	// "none" means no relay.
+	// "none" means no relay. There is none by default because it is a separate process. Set it when the stores are on
+	// other machines. See journal/host-relay.md.
 	RelayAddress string
+	// StandbyStoreAddresses, if set, are those of the other cluster of a pair (see `seqkv standby`), in either role.
+	// The node then uses whichever is the primary, and resends the calls in progress after a switch or a promotion.
+	// It needs a pair, of which one cluster may be down.
+	StandbyStoreAddresses []string
+	// StandbyRelayAddress is RelayAddress for that cluster. The default is no relay.
+	StandbyRelayAddress string
+	// AcceptLag lets a standby cluster answer the reads, scans, snapshots and watches of this node. Each sees one
+	// version of the primary, but may miss acknowledged commits. It excludes StandbyStoreAddresses.
+	// It is off by default because such reads are stale. Set it to move reports and audits off the primary.
+	// See journal/standby.md.
+	AcceptLag bool
+	// Archive, if set, lets the node read past changes. Package [github.com/seqkv/seqkv/archive] opens one.
+	Archive Archive
 	// Name identifies this node in status reports and logs. The default is hostname-pid.
 	Name string
 
@@ -83,46 +103,52 @@ func Open(ctx context.Context, config Config) (*DB, error) {
 			config.OnSequencing(active)
 		}
 	}
-	if embedded.localNode, err = openNode(ctx, nodeConfig); err != nil {
+	if embedded.localNode, err = config.openNode(ctx, nodeConfig); err != nil {
 		embedded.procsLimit.release()
 		return nil, err
 	}
-	return &DB{backend: embedded, node: embedded.localNode}, nil
+	return &DB{backend: embedded, node: embedded.localNode, consumers: consumer.NewCoordinator(embedded.localNode)}, nil
 }
 
 // localNode is a node.Node or a node.Pair.
 type localNode interface {
-	Read(context.Context, txn.ReadRequest) (*txn.ReadResponse, error)
-	Scan(context.Context, txn.ScanRequest) (*txn.ScanResponse, error)
-	Commit(context.Context, *txn.Transaction) (*txn.Outcome, error)
-	GetOutcome(context.Context, txn.ID) (*txn.Outcome, error)
-	LookupOutcome(context.Context, txn.ID) (*txn.Outcome, error)
-	Watch(context.Context, txn.WatchRequest) (txn.Watcher, error)
-	CreateSnapshot(context.Context) (txn.SnapshotID, error)
-	ReleaseSnapshot(context.Context, txn.SnapshotID) error
+	txn.Operations
 	GetStatus(context.Context) (*pb.StoreStatus, *pb.SequencerStatus, error)
 	GetTop(context.Context, activity.Request) (*seqkvv1.Top, error)
 	NewID() txn.ID
 	Close() error
+	RecordPreviousValues(ctx context.Context, owner string, keyRange txn.Range, duration time.Duration) error
 	CheckOpen() error
 	CheckReady() error
 	ReserveAdmission(context.Context) (*flow.Reservation, error)
 	CheckContention(context.Context, *txn.Transaction) error
 }
 
-func openNode(ctx context.Context, config node.Config) (localNode, error) {
-	options := node.GetStandbyOptions(ctx)
-	if len(options.StoreAddresses) > 0 {
-		return node.OpenPair(ctx, config, options)
+func (c *Config) openNode(ctx context.Context, config node.Config) (localNode, error) {
+	if len(c.StandbyStoreAddresses) == 0 {
+		return node.Open(ctx, config)
 	}
-	config.AcceptsLag = options.AcceptsLag
-	return node.Open(ctx, config)
+	relayAddress, err := parseRelayAddress("Config.StandbyRelayAddress", c.StandbyRelayAddress)
+	if err != nil {
+		return nil, err
+	}
+	return node.OpenPair(ctx, config, c.StandbyStoreAddresses, relayAddress)
 }
 
-func (c *Config) newNodeConfig() (node.Config, error) {
-	config := node.Config{
+// parseRelayAddress returns address, which is the value of the setting with name, or "" if it selects no relay.
+func parseRelayAddress(name, address string) (string, error) {
+	if address == "" || address == noRelay {
+		return "", nil
+	} else if _, _, err := net.SplitHostPort(address); err != nil {
+		return "", ErrInvalidArgument.Withf("%s is %q, expected host:port or %q", name, address, noRelay)
+	}
+	return address, nil
+}
+
+func (c *Config) newNodeConfig() (config node.Config, err error) {
+	config = node.Config{
 		Name: c.Name, StoreAddresses: c.StoreAddresses, Priority: cmp.Or(c.Priority, 1),
-		AdmissionTimeout: c.AdmissionTimeout,
+		AdmissionTimeout: c.AdmissionTimeout, AcceptsLag: c.AcceptLag, Archive: c.Archive,
 	}
 	if c.AdmissionTimeout < 0 || c.AdmissionTimeout > txn.RefusalDelay {
 		return config, ErrInvalidArgument.Withf(
@@ -131,20 +157,23 @@ func (c *Config) newNodeConfig() (node.Config, error) {
 	if len(c.StoreAddresses) == 0 {
 		return config, ErrInvalidArgument.Withf("Config.StoreAddresses is empty")
 	}
+	if len(c.StandbyStoreAddresses) > 0 && c.AcceptLag {
+		return config, ErrInvalidArgument.Withf("Config.AcceptLag cannot be combined with StandbyStoreAddresses")
+	}
+	if len(c.StandbyStoreAddresses) == 0 && c.StandbyRelayAddress != "" {
+		return config, ErrInvalidArgument.Withf("Config.StandbyRelayAddress requires StandbyStoreAddresses")
+	}
 	if c.ExcludeFromLease {
 		config.Priority = 0
 	}
-	for _, address := range c.StoreAddresses {
+	for _, address := range slices.Concat(c.StoreAddresses, c.StandbyStoreAddresses) {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return config, ErrInvalidArgument.Withf("store address is %q, expected host:port", address)
 		}
 	}
-	if address := cmp.Or(c.RelayAddress, os.Getenv(relayVariable), noRelay); address != noRelay {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return config, ErrInvalidArgument.Withf("Config.RelayAddress or %s is %q, expected host:port or %q",
-				relayVariable, address, noRelay)
-		}
-		config.RelayAddress = address
+	relayAddress := cmp.Or(c.RelayAddress, os.Getenv(relayVariable))
+	if config.RelayAddress, err = parseRelayAddress("Config.RelayAddress or "+relayVariable, relayAddress); err != nil {
+		return config, err
 	}
 	if c.TLSDirectory != "" {
 		identity, err := security.LoadIdentity(c.TLSDirectory)

@@ -30,6 +30,7 @@ type TransactionOption struct {
 	idempotencyTTL    time.Duration
 	hasIdempotencyTTL bool
 	isBackground      bool
+	label             string
 }
 
 // WithIdempotencyKey names the business operation. The commit writes its transaction ID to key.
@@ -56,6 +57,9 @@ func WithRetryTimeout(timeout time.Duration) TransactionOption {
 // 128 keys or more in each transaction is slowed without this option too.
 func WithBackgroundPriority() TransactionOption { return TransactionOption{isBackground: true} }
 
+// WithLabel attaches up to [MaxLabelBytes] of text, which watches and [DB.ReadHistory] show with the transaction.
+func WithLabel(label string) TransactionOption { return TransactionOption{label: label} }
+
 func mergeOptions(options []TransactionOption) (TransactionOption, error) {
 	merged := TransactionOption{retryTimeout: defaultRetryTimeout}
 	for _, option := range options {
@@ -70,6 +74,11 @@ func mergeOptions(options []TransactionOption) (TransactionOption, error) {
 				return merged, err
 			}
 			merged.idempotencyTTL = option.idempotencyTTL
+		case option.label != "":
+			if err := txn.ValidateLabel(option.label); err != nil {
+				return merged, err
+			}
+			merged.label = option.label
 		case option.isBackground:
 			merged.isBackground = true
 		case option.maxAttempts > 0:
@@ -120,6 +129,7 @@ func (db *DB) RunTransaction(
 		tx := newTxn(db, settings.idempotencyKey)
 		tx.isRetry, tx.reservation, tx.request.IdempotencyTTL = attempt > 1, reservation, settings.idempotencyTTL
 		tx.startTime, tx.expiryCutoff, tx.request.Background = startTime, expiryCutoff, settings.isBackground
+		tx.request.Label = settings.label
 		outcome, err := tx.runAttempt(ctx, function)
 		expiryCutoff = tx.expiryCutoff
 		isRetryable := errors.Is(tx.err, ErrSnapshotExpired) && outcome == nil
@@ -249,7 +259,7 @@ func (db *DB) resolveOutcome(ctx context.Context, request *Transaction, unknownE
 			return outcome, nil
 		}
 		isTransient := errors.Is(err, ErrUnavailable) || errors.Is(err, ErrDeadlineExceeded) ||
-			errors.Is(err, ErrOverloaded) || errors.Is(err, ErrDiskFull)
+			errors.Is(err, ErrOverloaded) || errors.Is(err, ErrDiskFull) || (db.node == nil && errors.Is(err, ErrStandby))
 		if !isTransient || db.isClosed.Load() || waitFor(queryCtx, getBackoff(retryCount)) != nil {
 			return nil, newUnknownOutcomeError(request.ID, cmp.Or(ctx.Err(), err))
 		}

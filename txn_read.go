@@ -124,7 +124,8 @@ func (tx *Txn) computeExpiryCutoff(response *ReadResponse) int64 {
 // checkExpiredItems fails an attempt that sends no commit if the sequencer agrees that one of tx.expiredItems has
 // expired. It has all of them deleted, so that one retry is enough.
 func (tx *Txn) checkExpiredItems(ctx context.Context) (expiryErr error) {
-	// Each read waits for a commit. The reply for fallbackKeysPerRead keys is below txn.MaxReadBytes with any values.
+	// Each read waits for a commit. Protocol version 5 ignores KeysOnly, and then the reply for fallbackKeysPerRead keys
+	// is below txn.MaxReadBytes with any values.
 	const fallbackKeysPerRead = 100
 	keysPerRead := 1000
 	for offset := 0; offset < len(tx.expiredItems); {
@@ -138,7 +139,7 @@ func (tx *Txn) checkExpiredItems(ctx context.Context) (expiryErr error) {
 			keys[index] = item.Key
 		}
 		// A fresh read waits for the deletion of the keys that have expired by the sequencer's clock.
-		fresh, err := tx.db.backend.Read(ctx, ReadRequest{Keys: keys})
+		fresh, err := tx.db.backend.Read(ctx, ReadRequest{Keys: keys, KeysOnly: true})
 		if errors.Is(err, ErrInvalidArgument) && len(items) > fallbackKeysPerRead {
 			offset, keysPerRead = offset-len(items), fallbackKeysPerRead
 			continue

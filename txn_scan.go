@@ -24,21 +24,25 @@ func (tx *Txn) Scan(ctx context.Context, request ScanRequest) (*ScanResponse, er
 	}
 	var response *ScanResponse
 	if len(tx.request.Mutations) == 0 {
-		response, err = tx.fetchPage(ctx, keyRange, request.Limit, request.Reverse)
+		response, err = tx.fetchPage(ctx, keyRange, request)
 	} else {
 		response, err = tx.scanWithOwnWrites(ctx, keyRange, request.Limit, request.Reverse)
 	}
 	if err != nil {
 		return nil, err
 	}
+	if request.KeysOnly {
+		response.ClearValues()
+	}
 	covered := Range{Start: tx.copyBytes(response.Covered.Start), End: tx.copyBytes(response.Covered.End)}
 	tx.request.ReadRanges = append(tx.request.ReadRanges, covered)
 	return response, nil
 }
 
-func (tx *Txn) fetchPage(ctx context.Context, keyRange Range, limit int, reverse bool) (*ScanResponse, error) {
+// fetchPage uses only the Limit, Reverse and KeysOnly of options.
+func (tx *Txn) fetchPage(ctx context.Context, keyRange Range, options ScanRequest) (*ScanResponse, error) {
 	page, err := tx.db.backend.Scan(tx.markContext(ctx), ScanRequest{
-		Start: keyRange.Start, End: keyRange.End, Limit: limit, Reverse: reverse,
+		Start: keyRange.Start, End: keyRange.End, Limit: options.Limit, Reverse: options.Reverse, KeysOnly: options.KeysOnly,
 		ReadVersion: tx.request.ReadVersion, HasReadVersion: tx.request.HasReadVersion, Background: tx.request.Background,
 	})
 	if err != nil {
@@ -50,7 +54,7 @@ func (tx *Txn) fetchPage(ctx context.Context, keyRange Range, limit int, reverse
 
 func (tx *Txn) scanWithOwnWrites(ctx context.Context, keyRange Range, limit int, reverse bool) (*ScanResponse, error) {
 	fetchPage := func(pageRange Range, pageLimit int) (*ScanResponse, error) {
-		return tx.fetchPage(ctx, pageRange, pageLimit, reverse)
+		return tx.fetchPage(ctx, pageRange, ScanRequest{Limit: pageLimit, Reverse: reverse})
 	}
 	page, failure, err := tx.updateWriteIndex().Scan(fetchPage, keyRange, limit, reverse)
 	if failure != nil {

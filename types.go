@@ -110,6 +110,7 @@ const (
 // Limits.
 const (
 	MaxKeyBytes         = txn.MaxKeyBytes
+	MaxLabelBytes       = txn.MaxLabelBytes
 	MaxValueBytes       = txn.MaxValueBytes
 	MaxTransactionBytes = txn.MaxTransactionBytes
 	// MaxOperations limits the reads, conditions and mutations of one transaction together.

@@ -18,6 +18,8 @@ type (
 	// Change has the Kind MutationPut with Key, Value and ExpireTime, MutationDelete with Key, or
 	// MutationDeleteRange with Key and End. An add appears as the put of its result.
 	Change = txn.Change
+	// PreviousValue is Change.Previous: whether the key Exists before the change, and its Value, Version and ExpireTime.
+	PreviousValue = txn.PreviousValue
 	// Watcher is an open watch. Next(ctx) waits for its next Event; the first is a progress mark with the
 	// version at which it starts. If the context of Next ends, the watch goes on; any other error is final.
 	// Buffered() is a number of events that Next can return without waiting. Close() ends the watch.

@@ -139,6 +139,17 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The expiry clock is behind cluster time, so keys expire late. See 'seqkv status'."}
+      # The primary's stores report it too, so it fires when the standby is gone.
+      - alert: SeqkvStandbyBehind
+        expr: max(seqkv_standby_lag_seconds{job="seqkv-store"}) > 5
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The standby cluster is copying or more than 5 s behind. 'seqkv standby status' says why."}
+      - alert: SeqkvConsumerBehind
+        expr: min by (consumer) (seqkv_consumer_lag_seconds{job="seqkv-store"}) > 120
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "Consumer {{ $labels.consumer }} is more than 2 minutes behind. See 'seqkv consumers'."}
       # With two archivers, the one that is further ahead counts.
       - alert: SeqkvArchiveBehind
         expr: min(seqkv_archive_lag_seconds{job="seqkv-archive"}) > 5 or max(up{job="seqkv-archive"}) == 0

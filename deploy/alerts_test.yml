@@ -281,6 +281,27 @@ tests:
       - expr: *firing
         eval_time: 10m
         exp_samples: [{labels: '{alertname="SeqkvCommitClockBehind"}', value: 1}]
+  - name: StandbyBehind
+    interval: 1m
+    input_series:
+      - *storeUp
+      - {series: 'seqkv_standby_lag_seconds{job="seqkv-store"}', values: 0.2x5 6+60x50}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="SeqkvStandbyBehind"}', value: 1}]
+  - name: ConsumerBehind
+    interval: 1m
+    input_series:
+      - *storeUp
+      - {series: 'seqkv_consumer_lag_seconds{job="seqkv-store",consumer="mailer"}', values: 0+60x50}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="SeqkvConsumerBehind"}', value: 1}]
   - name: ArchiveBehind
     interval: 1m
     input_series:

@@ -30,9 +30,11 @@ are in [docs/performance.md](../docs/performance.md).
 - [Congestion collapse, and admission control](congestion.md)
 - [Flow control by queueing delays](flow-control.md)
 - [Fewer controllers and time constants](fewer-controllers.md)
+- [The packets of the log's machines](log-packets.md)
 - [Lanes for large messages](lanes.md)
 - [Compression of entries](compression.md)
 - [Large outcomes in one read](large-outcomes.md)
+- [Reads without values](keys-only-reads.md)
 - [Bounded work per batch](bounded-work.md)
 - [The memory of a backlog](backlog-memory.md)
 
@@ -63,7 +65,10 @@ are in [docs/performance.md](../docs/performance.md).
 - [Catch-up of a returning store](catch-up.md)
 - [Restarts while a store is gone](demotion.md)
 - [Restarts and failovers](restarts.md)
+- [What follows a failover](failover-recovery.md)
+- [Why a change of leader stalled for a second](stalls-with-many-stores.md)
 - [Replay after a kill](replay.md)
+- [The state that a planned stop leaves](restart-state.md)
 - [A full disk at the start, and mismatched add results](invalid-input-to-storage.md)
 - [Failure detection with slack](failure-detection.md)
 - [Moving work off slow stores](slow-machines.md)
@@ -81,7 +86,10 @@ are in [docs/performance.md](../docs/performance.md).
 - [Copying a shard while the log runs](shard-copies.md)
 - [The cost of a shard copy](copy-cost.md)
 - [Streams to storage by shard](streams-by-shard.md)
+- [The source of the streams to storage](stream-sources.md)
 - [The number of queue partitions](partition-count.md)
+- [Queue partitions and 200 stores](partitions-at-the-target.md)
+- [Each entry reaches a log replica once](entries-arrive-once.md)
 - [Messages that follow the load](message-count.md)
 - [Digests instead of a mesh of reports](report-digests.md)
 - [A shard that no store served](shard-recovery.md)
@@ -105,7 +113,10 @@ are in [docs/performance.md](../docs/performance.md).
 ## History and backup
 
 - [The change feed](change-feed.md)
+- [Named consumers, and watches from the archive](consumers.md)
+- [Previous values](previous-values.md)
 - [The archive](archive.md)
+- [The history index](history-index.md)
 - [The archive under faults of its destination](archive-readiness.md)
 - [Erasure](erasure.md)
 - [Long snapshots](long-snapshots.md)
@@ -113,7 +124,13 @@ are in [docs/performance.md](../docs/performance.md).
 - [Backups, bases and restores in parallel](parallel-backup.md)
 - [Bulk data bypasses the log](bulk-loads.md)
 - [Rehearsal of the run on 2 TB](rehearsal-2tb.md)
+- [2 TB on 200 stores](two-terabytes.md)
+- [2 TB with a faster index](two-terabytes-again.md)
+- [The figures of `seqkv status`](status-figures.md)
 - [A standby cluster](standby.md)
+- [The copy of a standby, and its fallback](standby-copy.md)
+- [A standby on separate machines](standby-on-separate-machines.md)
+- [Clients of a pair, and the cancellation of a switch](standby-clients.md)
 
 ## PostgreSQL
 
@@ -138,6 +155,9 @@ are in [docs/performance.md](../docs/performance.md).
 
 - [CI in lanes](ci-in-lanes.md)
 - [The history checker and the fault tests](history-checker.md)
+- [An independent test of cluster version 6](independent-test-of-version-6.md)
+- [An independent test of the standby, the history and consumers](independent-test-of-standby-and-history.md)
+- [The final independent check of cluster version 6](independent-final-check.md)
 - [Simulation of the whole cluster](simulation.md)
 - [Tests that failed now and then, and the order of CI](test-reliability.md)
 - [The load generator](load-generator.md)
@@ -222,6 +242,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [An erasure without its lock undid another (security-9)](bugs/erasure-lost-lock.md)
 - [An erasure took what it could not see for erased (security-10)](bugs/erasure-missing-objects.md)
 - [A running or killed backup kept erased values (security-8)](bugs/erasure-partial-backups.md)
+- [An erasure left values in the archive of a standby](bugs/erasure-missed-archive-of-standby.md)
 - [`erase --backup *.backup` took files for prefixes](bugs/erasure-paths-as-prefixes.md)
 - [An erasure gave the archive of a quiet PostgreSQL cluster a gap](bugs/erasure-postgres-gap.md)
 - [A late PUT of a segment that the retention had deleted undid an erasure](bugs/erasure-put-after-retention.md)
@@ -386,6 +407,7 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [A spare log store ignored the zones (outage-21)](bugs/spare-log-store-ignored-zones.md)
 - [A stale copy of an earlier release is imported (open)](bugs/stale-copy-is-imported.md)
 - [A marker that a rollback left blocked a restart](bugs/stale-loss-marker.md)
+- [One start in seven zeroed 4 GiB](bugs/start-zeroed-the-heap.md)
 - [A stall of all disks marked the reading stores slow](bugs/stall-of-all-disks.md)
 - [outage-2: a leader whose entries did not pass kept its role](bugs/stalled-leader.md)
 - [The retention of an earlier release looked like a loss](bugs/start-under-earlier-retention.md)
@@ -412,3 +434,12 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Data that is a UUIDv7 counts as an idempotency key (no fix is possible)](bugs/uuid-data-as-idempotency-key.md)
 - [One large event stopped a watch on a slow link](bugs/watch-large-event-on-slow-link.md)
 - [A watch missed commits made after the call had returned](bugs/watch-start-in-libraries.md)
+- [A forced recovery preferred uncommitted batches to acknowledged ones](bugs/forced-recovery-deposed-leader.md)
+- [A large scan allocated seven times its result](bugs/large-scan-allocations.md)
+- [A pool that had shrunk was not dumped](bugs/no-dump-after-pool-shrank.md)
+- [An overdue entry was skipped instead of aborted](bugs/overdue-entry-was-skipped.md)
+- [A promotion without a fallback served an empty shard](bugs/promotion-without-fallback.md)
+- [A resent entry for a hot key was aborted](bugs/resent-entry-for-hot-key-was-aborted.md)
+- [The last attempt of a Go client hid the cause of a failure](bugs/short-last-attempt-hides-the-error.md)
+- [A slow history lookup omitted keys that a range delete removed](bugs/slow-range-delete-lost-removed-keys.md)
+- [Other content with an ID inherited its wait](bugs/other-content-inherited-a-wait.md)

@@ -90,7 +90,7 @@ In the last run, the p99 had risen to 28 to 36 ms three seconds before the copy 
 
 ## On separate machines
 
-The brief's size, 60,000 tx/s on 3 log machines, 12 stores and 18 hosts. Single runs, in which the probe had a p50 of 17 to 26 ms and a
+The reference size, 60,000 tx/s on 3 log machines, 12 stores and 18 hosts. Single runs, in which the probe had a p50 of 17 to 26 ms and a
 p99 of 54 to 80.
 
 | Variant | p50 / p99 ms |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Split keys were chosen by hand, `rebalance` counted shards, and placement knew no zones: the loss of two stores of six
+Split keys were chosen manually, `rebalance` counted shards, and placement knew no zones: the loss of two stores of six
 stopped everything. A split halved a shard's outcomes, so with sequential keys the first shard would have kept half of
 all outcomes for ever.
 
@@ -145,3 +145,36 @@ every share of the load was 0, which had counted as outside the tolerance all al
 first writes made every shard look appended to, which waits for nothing. Outliers now refer to the actual mean, nothing
 happens for three rounds after the load has doubled, and a split by load waits for 10. With 45 s of idleness before
 1,000 tx/s on 15 local stores, 11 new copies became none (one run each).
+
+## Read jobs that split a balanced cluster
+
+On 200 stores with 1,002 even shards of 2 GB, the answer checks of `seqkv bench` (10 to 35 s, 800 keys per request) led to
+2,983 shards and over 160 new copies. The logs have no shares, so the causes below are those of the model in
+`readjob_test.go`: 48 stores with 240 such shards.
+
+| Cause | Change |
+|---|---|
+| The rounds of uneven load counted for the whole cluster. With large requests some store is always 10% from the mean, so both the wait for a split and the wait for as long as a move takes had always passed. | They count per store. |
+| Each reader has its own range and ends at its own time, so the load really is uneven for longer than 10 rounds. The splits then shortened the wait for a move, which follows a shard's size. | A split waits for as long as a move of the shard, up to 60 rounds. A shard with half of a store's peak mean load still waits 10. |
+| The first writes after the job make every shard look appended to, and the reads hide the doubling of the load. | A doubling of the writes also pauses the planner. |
+
+| Planner | Even, noisy reads | Readers end after 10 to 45 rounds, then `trade` |
+|---|---|---|
+| Before | 503 shards | 653 shards, 1.6 GB moved |
+| All but the longer wait for a split | 252 shards | 499 shards, 0.7 GB |
+| All but the pause for writes | No change | 241 shards, 0.3 GB |
+| All changes | No change | No change |
+| Before, with 198 stores and 990 shards | 1,546 shards | 1,204 shards, 2.3 GB |
+| All changes, with 198 stores | No change | No change |
+
+The first guess was that an even shard of a bulk load, with 1/15 of a store's load, exceeds the split limit of 1/16. That
+explains why hundreds split at once, but noise of 14% per shard would pass 1/12 too, so the limit stays.
+
+The costs and limits:
+
+- A moderately hot range in a shard of 2 GB is split after 60 s instead of 10. One with 30% of the load is split within 12
+  rounds and moves within 24, as before.
+- Needless splits had kept shards below the limit for bytes. In `TestLostProcessIsRebuiltByManyAndNewOnesAreFilled` the largest
+  has 2.4 GB instead of 1.8 to 2.2, and the rebuild takes 132 to 198 rounds instead of 132 to 142 (five seeds).
+- A store that stays 10 to 15% from the mean is not corrected and keeps its count, so a read job can then still cause splits.
+- The change has not run on 200 real stores.

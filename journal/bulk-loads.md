@@ -44,6 +44,7 @@ A store writes 0.54 bytes per byte of rows, which is its tables once. At that ra
 
 ## What failed
 
+- Ingesting the runs of a store concurrently (`653265a2`) was expected to overlap their syncs. In alternated runs a load of 6.1 GB took 8.1, 10.6 and 11.4 s, against 10.5, 9.1 and 10.3 s, so it was reverted. The load reached 57 to 70% of `dd` in five of those six runs, and a restore from a backup 28 to 64%, with its check. In the sixth, `dd` was slower than the load.
 - After an activation, the next batch read its operands at the last acknowledged batch, found them below the window, and read them again at once. The simulation reported a livelock, because local reads take no time there. Reads now wait for the activation.
 - Restoring the leaving copies of a shard did not restore their store, which the same pass had removed from the topology. `cluster replace` during a load then never ended.
 - Placing each shard on three consecutive stores is even, but with 14 stores the last and the first share a read group. After a load of 1.2 GB from three processes, the planner changed the topology five times in 45 s to restore the groups. Where the groups differ by at most 7.5%, each now gets one copy of everything. Smaller clusters keep those moves, because their smallest group would be too full.

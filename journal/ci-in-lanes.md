@@ -38,3 +38,34 @@ In the second run, the race detector's own code crashed with SIGSEGV under `sync
 all timers of a bubble one race context (`unlockAndRun` in `time.go`), and threads can use it at once. That is the likely cause; golang/go#78156
 reports a failure of the detector under `synctest` too. That package now runs on one thread under the detector, which still finds races by their
 missing order. Other packages with bubbles could crash alike.
+
+## From 28.5 minutes
+
+The run on 2f9823d2 took 1,710 s, with installed tools and 49 test results from the cache. The lanes had 4,339 s of work and ended after about
+1,120 s. The simulation ended at 1,626 s, and two serial checks took 84 s more. An earlier run without cached results had 4,800 s in the lanes.
+
+| Change | Effect by itself |
+|---|---|
+| One simulator for all planted bugs, directed faults, and a search that widens ([details](simulation.md#one-build-and-directed-faults)) | The whole job takes 97 core-minutes with a warm build cache: 986 s on six cores. It no longer has a serial tail. |
+| All tests compile before the lanes start, while the packages install | `-p 2` had also limited the compiler to two of a lane's eight cores. Not timed. |
+| `-trimpath` | Each of three jobs compiled earlier releases in a new directory, which the cache cannot serve without it. A cached release takes 3 s. |
+| Seven packages without real time run in the idle class | About 500 s of package time leave the lanes, which is 250 s of a lane at `-p 2` |
+| The linter and `buf` are installed by their idle jobs | Their builds no longer precede the lanes. Not timed. |
+| The checks of the installation and the examples are lane jobs | 65 s and 37 s on six cores, beside other lanes, instead of 84 s at the end |
+| Package `archive` has its own lane under the race detector | A cost of about 130 s of a lane. Beside a second package its clusters starved. |
+| `-count=1` | A cost: with `-trimpath`, a new clone would otherwise get the results of an earlier run |
+
+The sum of the earlier package times gives about 4,200 s in the lanes, so 1,050 s each, after a set-up of an estimated 60 to 150 s.
+That is 19 to 20.5 minutes; it is derived, not run. The lanes are now the limit, and most of their time is waiting.
+
+| Not done | Why |
+|---|---|
+| A fifth lane, or a higher `-p` or `-parallel` | Each gives tests with timeouts less CPU |
+| Packages `engine` and `consensus` in the idle class (about 340 s of a lane) | They mix models with tests in real time |
+| Linking the test binaries before the lanes (an estimated 165 s of a lane) | `go test` does not cache them, so it needs a runner of its own |
+
+## Measured
+
+`e1efc530` took **1,172 s** from an empty build cache, with installed tools and no other load: 95 s of set-up, and then the lanes and the simulation ended within 40 s of each other. Two jobs failed.
+One was [a divergence of the simulation](bugs/simulation-diverged-once.md). In the other, `TestMembersCopyARangeInOrder` ran out of its minute under the race detector. It takes 9 s alone and 13 to 24 s on two cores, where
+one of four runs of `2f9823d2` timed out too. Its members wait for each other at every range delete, so its time follows the latency. The root package now has a lane of its own, which adds about 40 s by estimate.

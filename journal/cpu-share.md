@@ -56,3 +56,17 @@ saturated cores took 3.0 to 3.2 s, with one fallback lookup, and showed two poss
 - The share of the throttled leader rose to 53%, because it works more than usual after each suspension. Dividing by the host's share can take that above 60%.
 - The followers' median delay reached 12 to 31 ms. Above twice the leader's shortest round trip plus 10 ms, that vetoed the move. The veto now compares
   the shortest round trips of both. That was not measured at full load.
+
+With a dedicated log and no steal time, three trials at that load took 2.8 to 2.9 s, and 987 transactions failed.
+
+## Steal time alone moves nothing
+
+On separate machines at only 6,000 tx/s, the leadership still moved twice in 290 s, at sustained shares of 74 against 96% and 61 against 84%. The leader's
+shortest round trip was 2 ms, like the others'. So this was the third threshold that steal time had crossed without a fault, and a fourth would be no safer.
+
+| Option | Assessment |
+|---|---|
+| Ignore steal time | Not built. A leader whose host gives it a third of its CPU would stay. |
+| **Below 60% instead of 80%, and only if the leader's median round trip exceeds twice the other's plus 10 ms** | Kept. Each of the two signals follows load by itself, and a move now needs both. Neither of those moves would have happened, nor those at 61 to 70% above. |
+
+The cost is that a leader with 24% steal time, the case that began this entry, stays again.

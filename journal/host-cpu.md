@@ -105,6 +105,23 @@ grpc-go's client alone takes 14 of the 32 cores.
 Shared memory for `Dial` would save a client beside its node about 30 µs, and the node about as much. It was not built, because the API port
 serves clients that are not trusted.
 
+### RESP against the release
+
+Three runs at 60,000 tx/s had had a p99 of 1,983, 133 and 110 ms, against 124, 92 and 79 for `97845f1`, on a VM whose host withheld CPU.
+That did not recur on a quiet one, with `340ed566`, alternated and with profiles on:
+
+| | `97845f1` | New |
+|---|---|---|
+| p50 ms | 27.6, 13.9, 12.3 | 17.5, 14.2, 12.9 |
+| p99 ms | 152, 82, 71 | 104, 80, 80 |
+| CPU of the stores; of the API nodes | 118, 109, 110; 111, 123, 126 | 117, 119, 117; 116, 119, 122 |
+| Batches | 7,805, 12,495, 12,183 | 14,337, 15,694, 15,687 |
+| Most API nodes of 8 on one store | 3, 4, 6 | 4, 4, 5 |
+
+The stores and the API nodes share 16 cores, which are 86 to 90% busy in both releases. A barrier takes 1 ms and a batch has a p99 of 6 to 11 ms,
+so the tail is not in the log; at that utilization, any CPU that the host withholds becomes a queue. The stores take up to 9 µs more,
+probably for a quarter more batches. The random placement of the API nodes does not explain the p99: the run with 6 on the leader was the best.
+
 ## One of each mechanism
 
 - **Reads** had a group per round, and a pool of workers per connection for the rest. Now a connection only admits reads, and one grouper forms all groups.

@@ -38,3 +38,16 @@ So the depth follows the size of the rows: 4 up to 20 times the base level, and 
 | A depth of 16, and forced compactions in small stores | Each would merge all of level 0 at once. |
 
 The limit of 128 MiB/s on writes was not changed. By calculation, the modelled store now writes about 75 MB/s, and the limit ends when compactions fall behind.
+
+## More levels
+
+The void row above was repeated with a generator that fills the additional levels. These are single runs with `-checkpoints 128`.
+
+| Change | Write amplification |
+|---|---|
+| None | 11.3 |
+| Levels at most 4 times apart, which adds one | 10.7 |
+| At most 3 times apart | 10.7 |
+| Tables half as large in each lower level, to rewrite less at the edges of a compaction | 11.5 |
+
+None was kept. A further level saves 5%, and by calculation takes 15% more disk space and adds a run to each miss.

@@ -16,8 +16,27 @@ None of these was timed; the choice is by what each must hold.
 | Pebble checkpoint directories, recorded in the commit log | Whole tables on disk; survives restarts | A new stored format and a second engine to open per snapshot |
 | **A Pebble snapshot on every copy, named by a random ID** | One old value per changed key on disk | Chosen |
 
-The chosen one reuses `engine.Export` and the read path's fan-out, hedging and failover, and stores nothing. Its
-cost is that a rolling restart ends a snapshot.
+The chosen one reuses `engine.Export` and the read path's fan-out, hedging and failover, and stores nothing while
+the store runs.
+
+## Across a restart
+
+A rolling restart ended every long snapshot and export, so "none fails" was untrue for a reader of 20 s. None of these
+options was timed either.
+
+| Option | Verdict |
+|---|---|
+| Hard links to all tables at the creation, and a second Pebble on them after a restart | It survives a crash too. But every snapshot would keep whole compacted tables, up to the size of the store, and an erasure would have to end all that have an erased row in any file. |
+| Copy the pin from a peer after the restart | It reads and sends a whole shard. |
+| **Leave the snapshot open while Pebble closes, and recreate it at its sequence number before the next Pebble compacts** | Chosen. It costs a few bytes, and reads, disk use and erasure stay as they are. |
+
+Pebble has no call for that, so `tableindex/snapshot.go` sets two private fields under Pebble's mutex, and
+`TestRestoredSnapshotKeepsItsRows` fails if a new version breaks it. A Pebble that ran without the snapshot may have dropped its
+rows. So the record is part of the [restart state](restart-state.md), which is valid only with the manifest that the stop left. For
+the same reason a crash still ends that store's pin.
+
+A store that was starting answered `SNAPSHOT_EXPIRED` to a backup, which then never asked it again. It now answers
+`UNAVAILABLE`, and so does one that is stopping.
 
 ## Details that the first sketch missed
 

@@ -126,7 +126,7 @@ The `grpc` rows also have the fixed window and raw socket calls in the client, s
 column compares with the first table, and at a higher rate.
 
 What remains in a node is flat: system calls 27%, allocation 14%, of which most is protobuf messages,
-the scheduler 10% and stack growth 3%. A hand-written codec and a pool of goroutines were estimated at
+the scheduler 10% and stack growth 3%. A specialized codec and a pool of goroutines were estimated at
 10% and 3%, and not built.
 
 After those runs the benchmark's clients got GOGC 400, on the guess that their collections cause gRPC's

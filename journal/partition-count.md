@@ -41,6 +41,6 @@ On separate machines with `76f7d6f6`, a `seqkv load` through the log opened two 
 
 So the count is automatic again, with three changes. A store adds the bytes that hosts' relays propose to it. The rate must exceed 100 MiB/s, which is 115,000 trades of 915 bytes, for 10 s, and stay low for 120 s before partitions close. And above that rate each partition gets two thirds of it, which gives the measured four at the target.
 
-The threshold lies between a rate at which one log won and one at which it lost, and was not measured more closely. No run on separate machines has opened partitions under load from hosts' relays. A load through the log that lasts over 10 s still opens some, for two minutes. With several partitions, storage does not get [streams by shard](streams-by-shard.md).
+The threshold lies between a rate at which one log won and one at which it lost, and was not measured more closely. No run on separate machines has opened partitions under load from hosts' relays. A load through the log that lasts over 10 s still opens some, for two minutes.
 
-The next step is the index of recent writes. With partitions, a read waited 11 ms for it, because it fetches the entries of the other partitions late.
+[Later](partitions-at-the-target.md), the log's replicas prefetched the other partitions' entries, and the log's queueing delay became a second signal. It only lowers the threshold to two thirds, and only until the load falls, so an overload leaves no worse layout behind.

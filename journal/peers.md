@@ -56,6 +56,6 @@ Every step is in [peers/peers.tsv](peers/peers.tsv).
 
 ## Steps of 60 s
 
-One run on an otherwise idle machine, with fixed rates and no search, gave [these steps](../docs/peers.tsv). seqkv sustained its
+One run on an otherwise idle machine, with fixed rates and no search, gave [these steps](peers/third-release.tsv). seqkv sustained its
 highest step, so 160,000 tx/s is a lower bound. PostgreSQL missed 6,000 and committed 3,734 of 8,000, but then 7,588 of 10,000.
 The cause was not examined, and its 4,000 may be too low: in steps of 15 s it had sustained 6,580, and Valkey 5,510.

@@ -1,6 +1,6 @@
 # Runs behind the published figures
 
-[docs/performance.md](../docs/performance.md) has one table of results. This entry has the runs from which it was drawn, with the other runs that the manual quoted until commit `1322ccb`. "The current code" is a commit between `b5e2587` and that one.
+[docs/performance.md](../docs/performance.md) has the current results. This entry has the runs from which they were drawn, with the other runs that the manual quoted until commit `1322ccb`. "The current code" is a commit between `b5e2587` and that one.
 
 ## One machine
 
@@ -241,9 +241,7 @@ These figures are of the first release (`6c00ec4`). `trade` with 1,000,000 playe
 
 That is 24 times PostgreSQL's rate. The peers' rates vary with the disk: PostgreSQL has reached 10,600 on another VM of this kind, which would make it 15 times.
 
-![p99 against offered rate for seqkv, PostgreSQL and Valkey](../docs/peers.svg)
-
-Each step is in [peers.tsv](../docs/peers.tsv).
+[The comparison](peers.md#steps-of-60-s) has later runs with their steps.
 
 ## Separate machines
 
@@ -432,3 +430,131 @@ Cold reads and write amplification grow with the number of levels. Memory and st
 |---|---|---|
 | Tables | 96 to 99 MB/s | 4.9 to 5.6 s |
 | The pool alone | 55 to 57 MB/s | 9.0 to 9.9 s |
+
+## Figures that later ones have replaced in the manual
+
+| Case | Command | Hardware | Release | Result |
+|---|---|---|---|---|
+| Embedded nodes | As above | One VM | Third | p50 14.3, 6.8, 5.9 ms; p99 45, 20, 17 ms |
+| Highest sustained rate | `--rate 90000` | One VM | Second | p99 41 ms; **the goal is 120,000 tx/s** |
+| `Dial` | `--transport dial --rate 45000` | One VM | Second | p99 20 ms; at 60,000 tx/s **276**, 40, 41 ms |
+| RESP | `--transport resp --rate 45000` | One VM | Second | p99 20 ms; at 60,000 tx/s **73**, **55**, 45 ms |
+| gRPC | `--transport grpc --rate 30000` | One VM | Second | p99 16 ms; at 40,000 tx/s **58**, 47, **58** ms |
+| 48 stores, with 48 nodes on their relays and 20,000 players | `scripts/bench-store-count.sh 48 8000` | One VM | Fifth | **Overloaded:** 4,100 to 4,500 tx/s commit, on 16 to 20 cores. Six stores carry all on 8 cores in two runs of three. |
+| Large cluster: 72 GB on 12 stores of 4 GiB, 2,000 logins per second | `scripts/bench-large-cluster.sh` | Many VMs | Third | p50 44, 42, 38 ms; p99 of the worst 10 s **243, 179, 185 ms**; 0.01% failed, all by conflicts |
+| Its rolling restart | The same | Many VMs | Third | None refused; worst 10 s 238, **274**, 199 ms |
+| Its loss and rebuild of a store | The same | Many VMs | Third | None refused; worst 10 s **647**, 209, **338** ms |
+| Its restart after all stores are killed | The same | Many VMs | Third | Refusals end after 19, 18, **22** s (goal 20) |
+| 300 GB on 32 stores of 4 vCPUs | [Journal](large-cluster.md) | Many VMs | Second | **Overloaded:** p99 2 s; 2% failed |
+
+## The table of the manual at 2f9823d2
+
+These rows were from the second and third release. The manual now has newer runs of most, and the limits of the others in a few words.
+
+| Case | Command | Hardware | Release | Result |
+|---|---|---|---|---|
+| CPU of 12 stores at a low rate | `--stores 12 --nodes 200 --rate 20000,2000`, second step | One VM | Third | **5.5, 6.0 cores**; the goal is a quarter of the second release's 10.9, 10.7 |
+| 1,000 nodes | `--nodes 1000` | One VM | Second | p99 **70**, 17, 38 ms |
+| Highest sustained rate from 16 nodes | `--nodes 16 --rate 135000` | One VM | Second | p99 40 ms; **the goal is 180,000 tx/s** |
+| Redis `WATCH`, `MULTI` and `EXEC`, for 4 s | `go run -C peers . --systems seqkv-resp --rates 45000` | One VM | Second | p99 45, 28, 32 ms |
+| One client process, for 2 s | `clients/check.sh time` | One VM | Second | C++ 12,000, C# 10,000, Python 1,900 tx/s |
+| [Recipes](../docs/recipes.md), from one Go client | `scripts/with-dev-cluster.sh seqkv go test -bench . ./examples/recipes` | One VM, shared | Third | Rank 500,000 in 3.5, 3.1, 3.0 ms; 16 matchmakers are 8.5, 9.7, 10.9 times as fast as one |
+| 100,000 watches and an archiver | `scripts/bench-history.sh seqkv none active` | One VM | Second | p99 **38% higher** (goal 20%); one run of three failed on a busy host |
+| Import of 700 MB | `scripts/bench-import.sh seqkv 100 700` | One VM | Second | 205 to 237 MB/s |
+| A game workload with a scan and a dependent read | `scripts/bench-flow-control.sh seqkv guild-400` | One VM | Third | p99 22, 23, 26, 21, 16 ms; none failed |
+| Bursts of four times the rate | `scripts/bench-flow-control.sh seqkv` `bursts` | One VM | Third | p99 in the bursts 14, 19, 27, 12, 27 ms |
+| Another program takes a quarter of the CPU | `scripts/bench-flow-control.sh seqkv` `cpu-hog` | One VM | Third | p99 25, 37, 35, 32, 67 ms; none failed |
+| Overload: 260,000 tx/s for 30 s | `scripts/bench-flow-control.sh seqkv` `overload-embedded` | One VM | Third | **111,000** to 162,000 tx/s commit, with a p99 of **1.6 s** (goal 200 ms); normal 1 s afterwards |
+| Small transactions beside a flood of 4 KiB commits | `scripts/bench-flow-control.sh seqkv` `flood-4k` | One VM | Third | p99 55, 19, 47, 19, 23 ms |
+| Beside one of 30 kB commits | `scripts/bench-flow-control.sh seqkv` `flood-30k` | One VM | Third | p99 **196, 151, 106, 112, 169 ms** (goal 100) |
+| The sequencer's serial work per transaction | `--workload guild --nodes 16` | One VM | Third | **4.3 µs** (goal 3) |
+| Stall when the sequencer is killed, paused or cut off | `--event kill-sequencer,pause-sequencer,partition-sequencer --sequencer-nodes 1` | One VM | Third | 192, 845 and 712 ms |
+| Stall when the store leader is paused or cut off together with a separate sequencer | `--event pause-both,partition-both --sequencer-nodes 1` | One VM | Third | **2.8** and **3.2 s** (goal 1) |
+| Rolling restart with data larger than memory | [Journal](warm-starts.md#on-one-machine) | One VM | Third | None failed after the warm-up; p99 of the worst 10 s **23**, 27, **168** ms, against 12, 23, 77 ms before the restart |
+| Stall in a rolling upgrade from the second release, and in its rollback | `--event rolling-upgrade --old-binary OLD` | One VM | Third | **878** and **714 ms** (goal 250); p99 up to **93** and 40 ms; none failed |
+| The sequencer is in a game server without spare CPU | `--event busy-sequencer --store-flag=--sequencer-priority=0` | One VM | Third | It moves after 3.1 to 3.4 s; **9,340 transactions failed** in 10 trials |
+| PostgreSQL backend | `--backend postgres --nodes 100 --players 250000 --rate 13000` | One VM | Second | p99 49.7 ms in one run; **failures in the other two** |
+| Against other systems: highest rate from 16 clients with p99 under 50 ms, in one run of four or five steps | `go run -C peers . --duration 60s --systems NAME --rates LIST` | One VM | Third | 160,000 tx/s for seqkv, its highest step; 4,000 for PostgreSQL 18.6, which missed 6,000; 5,000 for durable Valkey 9.1, which missed 7,000 ([plot](peers/third-release.svg), [steps](peers/third-release.tsv)) |
+| Three stores for an hour | `--soak --duration 3600s` | Many VMs | Second | p99 **322 ms**; **0.1% failed** |
+
+These rows compared the fifth release with the fourth. The manual now has only the figures of the fifth.
+
+| Case | Command | Hardware | Release | Result |
+|---|---|---|---|---|
+| Embedded nodes for 8 s, alternated with the fourth release | `--duration 8s` | One VM | Fifth | p99 21, 15, 26 ms, against 37, 14, 18 ms; **368, 363, 368 µs** of CPU per transaction, against 372, 343, 346. |
+| The same for 6 s through one relay, alternated with the fourth release | `--relays 1 --relay-procs 5 --rate 90000,60000 --duration 6s` | One VM | Fifth | At 60,000 tx/s, p99 18, 22, 16 ms against 38, 15, 19, and 318, 316, 311 µs of CPU per transaction against 380, 348, 344. At 90,000, p99 49, 33, 31 ms against 267, 45, 39. |
+| Relays on the hosts, at a round trip of 6 ms | `--stores 6 --dedicated-log --nodes 24 --relays 4 --rate 3000 --node-delay 3ms --store-delay 3ms --players 100000 --duration 3s` | One VM | Fifth | p50 relative to the fourth release: 0.41 for `trade`, 0.49 for `guild` and **0.56** for `market` (goal 0.5). With `--relays 0`: 0.69, 0.74 and **0.82** (goal 0.8). |
+| 3 log machines, 12 stores and 18 hosts with relays, for 30 s | [Journal](where-the-time-goes-in-five-hops.md#the-reference-size) | Separate VMs, as the journal describes | Fifth | p50 18, 17, 18 ms and p99 **76, 117, 105 ms**, against 34, 32, 39 and 122, 95, 115 ms for the fourth release. The median host's p99 is 44, 39, 37 ms. |
+| 180,000 tx/s from 1,000 nodes on 36 hosts, with 24 stores and four queue partitions, for 20 s | [Journal](where-the-time-goes-in-five-hops.md#the-target) | The same | Fifth | p50 46 ms, p99 **153 ms** and **96 ms** on the median host; 0.07% failed. The fourth release has 70 and 369 ms. One run each. |
+| `Dial`, RESP and gRPC at 60,000 tx/s for 10 s, alternated with the fourth release | `--transport NAME --warmup 3s --duration 10s` | One VM | Fifth | p99 **126, 81, 62 ms** for `Dial` and **104, 80, 80 ms** for RESP, against 155, 82, 53 and 152, 82, 71 ms. gRPC has **10, 7, 5%** refused, against 22, 4, 2%. The host withheld CPU in the first runs. |
+
+## The fifth release against the fourth
+
+`2f9823d2` and `97845f1` ran alternately on an otherwise idle VM of 32 vCPUs, three times each, with `--skip-scan` and a warm-up of 1 to 3 s. Every check passed. The host withheld up to 5.2% of the CPU. The commands are those of the manual.
+
+| Case | `2f9823d2` | `97845f1` |
+|---|---|---|
+| 1,000 nodes: p50 and p99, ms | 6.6, 7.7, 6.2; 31, 39, 19 | 10.2, 11.7, 7.2; 317, 35, 22 |
+| Their CPU per transaction, µs | 391, 388, 388 | 405, 370, 367 |
+| 16 nodes at 140,000 tx/s for 4 s: p99, ms | 94, 47, 86 | 381, 123, 28 |
+| Then at 170,000: p50 and p99, ms | 21, 19, 25; 249, 54, 331 | 105, 25, 20; 1,122, 62, 51 |
+| `guild-400`: p99, ms | 21, 25, 26 | 26, 29, 23 |
+| `overload-embedded`: median second, tx/s | 159,000, 153,000, 139,000 | 154,000, 152,000, 154,000 |
+| Its worst second | 131,000, 124,000, 119,000 | 141,000, 135,000, 140,000 |
+| Its p99 of the admitted, ms, and those given up | 1,093, 836, 746; 1,562, 1,765, 1,377 | 954, 849, 1,019; 2,912, 3,036, 3,160 |
+| `flood-4k`: p99, ms, and MB/s | 19, 20, 18; 388, 375, 363 | 21, 21, 20; 316, 323, 317 |
+| `flood-30k`: p99, ms, and MB/s | 40, 39, 42; 476, 480, 464 | 54, 46, 68; 402, 397, 395 |
+| `bursts`: p99 in the bursts, ms | **22, 25, 21** | 17, 14, 14 |
+| `cpu-hog`: p99, ms | 36, 47, 22 | Not run |
+| Import, MB/s of keys and values | 162, 158, 160 | 144, 150, 145 |
+| PostgreSQL 15 at 10,000 tx/s: p50 and p99, ms | 22, 22, 22; 34, 35, 31 | 21, 22, 23; 32, 32, 33 |
+
+The import had 205 to 237 MB/s in the second release, on another VM. The fourth release is as slow as the fifth here, so that difference was not examined. The steps of 16 nodes begin 2 s after a load of 4,000,000 players, and vary too much to compare.
+
+### Bursts, and the network transports
+
+The bursts looked like a regression. The guess was that the stores' GOMAXPROCS grows too slowly, which would show at the start of each burst. `42cab7c5` then ran for 16 s, with the timeline of each 50 ms, and with the three transports for 5 s after a warm-up of 2 s. The host withheld at most 0.6%.
+
+| Case | `42cab7c5` | `97845f1` |
+|---|---|---|
+| In the bursts: p50 and p99, ms | 4.6, 4.7, 4.7; 24, 13, 15 | 7.7, 5.5, 5.2; 48, 13, 15 |
+| The stores' CPU per transaction in that run, µs | 434, 441, 434 | 421, 380, 381 |
+| `Dial` at 60,000 tx/s: p50 and p99, ms | 11.4, 12.3, 10.9; 57, 52, 53 | 18.9, 12.6, 11.9; 105, 44, 183 |
+| RESP at 60,000 | 14.7, 13.4, 11.6; 99, 73, 67 | 16.4, 14.1, 13.6; 81, 69, 57 |
+| gRPC at 40,000 | 15.0, 10.5, 10.0; 145, 90, 97 | 15.0, 11.7, 11.8; 116, 88, 68 |
+
+The guess was wrong: no burst starts slowly, and every stage in the sequencer's store has a p99 below 4 ms. The slow transactions are late in their own node, in the second and fourth burst of every run, and in the first run of `97845f1` too. That period suggests that the garbage collections of the 400 nodes, which start together, fall into those bursts; it was not verified. A run of 11 s has three bursts, so one of them decides its p99.
+
+The p99 of RESP and gRPC is higher in each pair, within ranges that overlap, at an equal or lower p50 and the same CPU. That was not traced.
+
+### Runs of 60 s
+
+The main job, with the final scan, alternately. Every check passed, and no transaction failed.
+
+| | `3129e3b4` | `97845f1` |
+|---|---|---|
+| Withheld | 14.6, 0.9, 0.7% | 4.9, 9.8, 0.5% |
+| p50, ms | 14.3, 5.8, 5.9 | 10.1, 12.5, 6.6 |
+| p99, ms | 45, 14, 15 | 33, 36, 15 |
+| p99.9 and the longest, ms | 72, 23, 26; 1,497, 78, 100 | 62, 59, 24; 205, 868, 109 |
+| CPU per transaction, µs | 333, 359, 375 | 346, 327, 354 |
+
+`3129e3b4` then ran [seqkv's steps of the comparison](../docs/peers.tsv) once, with 16 nodes and 1,000,000 players, and passed its check. **It did not sustain 120,000 tx/s, where the third release had [sustained 160,000](peers/third-release.tsv).** The p50 of that step was 7.6 ms and its p99 1 s, which suggests a stall and not a standing overload. The host withheld almost nothing. The run's intervals and logs were not kept, and `97845f1` did not run these steps on that VM, so it does not tell a regression from a slower disk. PostgreSQL and Valkey were not run again.
+
+## 16 nodes at 120,000 tx/s
+
+One run of the comparison with other systems had a p99 of 1,013 ms and 13,082 failures at 120,000 tx/s, with a p50 of 8 ms. Its logs were not kept. `97845f1` then alternated with `c518834e` on the same kind of VM, and
+the stall did not recur. All checks passed.
+
+```sh
+seqkv bench --nodes 16 --players 1000000 --warmup 3s --duration 60s --rate 60000,120000 --skip-scan
+```
+
+| At 120,000 tx/s | `97845f1` | `c518834e` |
+|---|---|---|
+| p50, ms | 12.1, 7.9, 7.8 | 7.4, 6.5, 6.0 |
+| p99, ms | 98, 20, 20 | 23, 23, 16 |
+| Longest, ms | 478 failed, 167, 201 | 461, 650, 94 |
+| CPU, µs per transaction | 178, 178, 178 | 189, 189, 186 |
+
+The new code takes 5% more CPU here, all of it in the stores. One run of each at 130,000 tx/s, on another VM, had a p99 of 34 ms for the release and 53 ms for the new code. The host withheld 1.6 times as much CPU from the latter.

@@ -53,3 +53,33 @@ time, on a machine with a load average of 150. The runs alternated.
 With only the groups and the changes to reading, one pair of runs gave 19 s or more against 11.4 s. The machine
 was too noisy to separate the other changes: other runs of the new code took 9 to 16 s.
 [Performance](published-runs.md#stalls) has the figure under load.
+
+## The fifth release
+
+A planned stop now [leaves nothing to replay](restart-state.md). For a kill, we profiled one store with 500,000 players and 28 s of
+log at 30,000 tx/s, on four shared cores. Of its 15.7 s of CPU, 38% was the first touch of memory, which this VM's host makes slow. The load
+took 41% and the apply 25%, each with its share of those faults.
+
+| Change | Effect |
+|---|---|
+| **Adjacent ranges of the cache list are joined, and read through the table index, 128 KiB at a time.** Pebble had sought once per 34 rows, and allocated each block. | The load fell from 41% to 22% of the CPU. At full size it takes 1.6 to 1.9 s. In other runs it took 3.0 to 3.6 s before, and those two were not alternated. |
+| **32 parts for 8 writers instead of 6 for 6, prefetches across batches, and groups of 4,096 transactions** | See the next table. |
+| Prefetch the keys and values of the writes | No gain above the noise of `BenchmarkReplay`, which was 20%. Dropped. |
+| Compare 8 bytes of each key in the search of a leaf | The same |
+| Fold overwritten keys | Not built. By calculation, 1.7 million transactions write each of their rows only twice, and folding them needs the whole log in memory. |
+| Join one group while the previous one is applied | Not built. The serial part was 5% of the replay's CPU. |
+
+These model-run trials alternated on a VM with 32 vCPUs and no other work: `scripts/bench-readiness.sh seqkv`. Nothing failed, and all checks passed.
+
+| | `6f07ca94` | With 32 parts (`2c07f114`) |
+|---|---|---|
+| Ready after a kill, s | 9.71, 6.22, 7.02 | 5.31, 5.75, 5.16 |
+| CPU until then, about, s | 39, 28, 31 | 27, 30, 26 |
+| Longest first attempt meanwhile, ms | 99, 44, 58 | 70, 70, 77 |
+| p99 meanwhile, and without a fault, ms | 23, 17, 18; 41, 10, 10 | 21, 23, 18; 12, 11, 11 |
+
+The gain is mostly one of parallelism: the store uses 8 cores in its first second, and then about 4.7 instead of 4.1.
+
+**The time depends on the phase of the checkpoint, and these kills all came 44 s into the load.** With `--duration 22s`, no checkpoint had
+the players yet, so the store also replayed their 10,000,000 inserts. That took **14.6, 12.8 and 11.6 s** at `a4f06a43`, against 24.8, 13.9 and 13.2 s at
+`8e21a868`, and was not repeated with 32 parts.

@@ -356,6 +356,8 @@ Each cell has the longest first attempt and the longest transaction in ms, and t
 | Ready after SIGKILL | 10 s | 14 and 32 s | **20 and 25 s** | The [replay](replay.md), on an overloaded machine |
 | All stores restart with data larger than memory | 5 s | | Not run | |
 
+The last three rows have later figures in [the restart state](restart-state.md#gain), [the replay](replay.md#the-fifth-release) and [warm starts](warm-starts.md#all-stores-in-the-fifth-release).
+
 An earlier run on a quiet host, before the huge pages, had 128 ms for two restarts of the leader and its return, and readiness 7.5 to 10.7 s after SIGKILL.
 Its logs had only 5 to 15 s of load since the start.
 
@@ -366,3 +368,5 @@ The remaining events ran only on four cores of a busy machine, with two trials e
 | 3 stores, 50 nodes, 6,000 tx/s | 66 | 83, **134** | 45, 38 | 93, 85 | |
 | 7 stores with a dedicated log, 2 relays, 1,000 tx/s, 1 ms of delay | 106 | 107, 65 | 27, 40 | 98, 103 | Killed store without a log: 32, **119**. Cut-off leader: 444, 432. |
 | 3 stores, 2 relays, 50 nodes, 5,000 tx/s, on a shared disk | 40 | | | 104, 206 | Killed relay: 61, **148**. Restarted relay: 42, 40. Restarted leader: **497**, with 8 transactions given up, and **120**; not explained. |
+
+[What follows a failover](failover-recovery.md) traces these stalls, and has the later figures.

@@ -79,7 +79,47 @@ to five. These were strengthened:
 | `no-fence` | 3 | Each order of the batches has its own fault. Drawing the order had halved the injections of the earlier one. | 11 |
 | `prefetch-timeout-aborts` | | It replaces a pinned seed whose course no longer reached a prefetch timeout. `TestStallOfReadsOnlyDelaysAnOrdinaryEntry` finds it without any seed. | 5 |
 
-The thinnest others are `recovery-without-pending-voters`, found by 4 of 16 seeds, and `recovery-from-any-quorum`, by 5.
+The thinnest others were then `recovery-without-pending-voters`, found by 4 of 16 seeds, and `recovery-from-any-quorum`, by 5.
+
+### One build, and directed faults
+
+The planted bugs made the simulation the longest job of CI. Measured on a loaded machine:
+
+| Cost | Before | After |
+|---|---|---|
+| Builds with a planted bug | 58, of 25 to 67 CPU seconds each (three timed), because a changed package recompiles its dependents | One, of about 100 CPU seconds |
+| Builds without one | One per test, all at once from a cold cache (356 CPU seconds for one) | One |
+| Runs per bug | Batches of four, so at least five with the replay, and a rare bug used four cores | One, and two more after each miss |
+
+`overlay.AddVariants` begins each patched function with a branch to a function literal that has the patched body. So the patches stay
+textual, and the product has no hook. The patch of a constant had to move to its use. The profile of a run is flat: the collector's
+workers have 4%, and `GOGC=800` was between 12% faster and 12% slower than 200 in three layouts, so it stays.
+
+The wrong guess about `slots-only-beside-keys` was that the power cut came too late. In the seed that was read, **no shard merged at all**
+in six rounds: two neighbors merge only if they have less than 1/24 of the slots, whatever `--min-shard-size` is. The new faults first split
+off 31/32 of the slots, as the process tests do. Eleven more bugs were thin too.
+
+| Bug | Before | Change | After, of 8 |
+|---|---|---|---|
+| `slots-only-beside-keys` | About 1 in 20 | `split-twice-after-merge`: its second split always separates keys from their slots | 7 |
+| `merge-of-a-partial-copy` | None of the first few | `merge-separated-shards` rebalances first | 6 |
+| `recent-write-after-snapshot` | Seed 25 | `slow-all-storage`, with a busy workload. Reads avoid one slow store. | 8 |
+| `recent-copy-below-floor` | None of the first few | The same | 7 |
+| `recent-read-at-uncommitted-version` | 1 of 8 | The same | 8 |
+| `recent-copy-ahead-of-snapshot` | Seed 15 | `delay-copy-reads`. Random delays on all connections gave 2 of 6, because they slow the commits too. | 8 |
+| `held-verdict-released-by-later-epoch` | 1 of 8 | `depose-busy-store-leader` | 4 |
+| `no-guard` | 0 of 8 | Layout `node-sequencer-puts`. With adds, the stores exit before any answer is wrong. | 8 |
+| `stall-blames-the-leader` | 1 of 8 | `stall-leader-longer` leaves 400 ms for the election instead of 100 | 8 |
+| `prefetch-timeout-aborts` | 1 of 8 | `stall-busy-network`. Holding the connections that had carried a read gave 0 of 6. | 4 |
+| `promotion-keeps-the-new-copy` | 1 of 8 | The promotion begins when the new copy has all rows. At the start of the copy it gave 0 of 6. | 8 |
+| `restore-keeps-deleted-keys` | Seed 4 | The history is checked before the archive's own scan, which had failed first | 8 |
+
+`recent-write-missed-by-scan` and `recent-range-delete-missed` went from 3 to 8 with `slow-all-storage`. The thinnest are now
+`cache-loads-image-without-deltas` (4 of 16) and `table-import-ends-early` (3 of 8). At a quarter, 120 seeds miss with a probability of 10^-15.
+In one whole run, 53 of 60 bugs were found by the first seed, and the others within three.
+
+Watches from the archive have two planted bugs, which 8 of 8 seeds find. A third, which repeats the events before the watch's version
+in its first batch, was found by 0 of 6 and was not kept.
 
 ## Findings
 

@@ -1,6 +1,6 @@
 # A standby cluster
 
-The commands and flags are hidden and have no docs, because of [what remains](#what-remains).
+[Clients and the cancellation of a switch](standby-clients.md) and [the copy](standby-copy.md) have their own entries.
 
 ## Problem
 
@@ -22,21 +22,19 @@ if it advances. After 3 s without a renewal, any log replica that reaches the pr
 no longer has comes from its archive, given `seqkv store --primary-archive`. The follower waits while the standby would
 refuse transactions, as on a full disk.
 
-**The copy** takes the rows in key order, in slices of about 30 s. Each slice is a bulk load from a snapshot of its own,
-to which the standby first advances the rows that it has. The primary's log must thus cover one slice, and a failure
-repeats one slice. Outcomes follow through the log, beside the feed. If the changes to the copied rows are gone, the copy
-starts again. A complete standby that is behind both the log and the archive stops and stays promotable, until an
-operator runs `start --copy-again`.
-
 | Step of a switch | On | Condition | If the command dies before it |
 |---|---|---|---|
 | Fence | Primary | The standby has applied a batch within 1 s, and the clocks agree within 30 s | Nothing has happened |
-| Take over | Standby | It has the fenced primary's last batch and version | The follower does it at its next report |
+| Release | Primary | The standby has its last batch | The follower does it at its next report |
+| Take over | Standby | The primary is released at that batch | The same |
 | Yield | Former primary | It is fenced at that version | The log replicas of the new primary do it |
 
 **A promotion** is one batch: the empty restore of a forced recovery, which also sets the role. The new primary then
 dials its predecessor until that has yielded. A predecessor that was not fenced at the common version is deposed, and keeps
-its log from there for `lost-commits`. A fenced primary whose standby is lost can be promoted too, two terms up.
+its log from there for `lost-commits`. A fenced primary whose standby is lost can be promoted too, two terms up. The
+promotions that no predecessor has confirmed pass to the next standby with each renewal and at a takeover, so a third
+cluster fences the first. The batch advances the expiry clock as a failover does, by the time that the standby's stores have
+measured on a monotonic clock.
 
 **Fresh reads.** Each answer of the freshness barrier carries a number that grows with each change of role. A relay
 confirms a read if that number means "primary" and is equal before and after the read.
@@ -60,8 +58,12 @@ Only the chosen ones were built, so the others have no numbers.
 | | Merging batches while catching up | The standby would lack snapshots that transactions in progress read after a switch |
 | Who follows? | A process like the archiver | An operator would have to keep it alive |
 | | The sequencer's lease, with a second mode | Nodes can hold it, and their certificates do not allow the feed |
-| How is the first copy made? | One snapshot, and then the feed | The log holds minutes, and one process needs about half an hour for 2 TB at 10 Gbit/s |
-| | Pages from any snapshot beside the feed, like a base | A page may be written only while the standby is behind it, so the feed must be held back for each reader. Rows could not bypass the log. |
+| How does the feed use several connections? | One stream, divided into bytes | One goroutine of one store would still join and compress everything: about 160,000 tx/s |
+| | One stream per store, each divided into bytes | It needs sessions across connections. Stripes need none, and each resumes by itself. |
+| | Stripes of hundreds of batches | One connection would carry the whole rate for a round trip, and then idle |
+| | `SO_SNDBUF` and `SO_RCVBUF` | They end the kernel's tuning, and the default cap is lower than what that reaches |
+| An ID that is dated after a promotion | Expiring IDs up to 5 minutes ahead | Every new ID would be expired for as long |
+| | A primary with a standby refuses leads above 3 s | Attaching a standby would stop a client with a wrong clock, and a primary that is cut off decides such IDs anyway. Instead, `lost-commits` omits what the successor has run again. |
 | What stops stale reads? | The relay's view | It can be stale while the barrier works |
 | | A flag in storage | Reads without keys reach no copy |
 | | Waiting out a lease | Safety would depend on clocks, and the switch would take longer |
@@ -70,44 +72,97 @@ Only the chosen ones were built, so the others have no numbers.
 
 ## Results
 
-Commit 76608a72 on one 32-core VM: the nodes on 12 cores, three stores of the primary on 12, and three of the standby on 8,
-with its files in memory. Each store has its own network namespace, and packets between the clusters take 40 ms each way.
+One 32-core VM: the nodes on 10 cores, three stores of the primary on 13, three of the standby on 8 with its files in memory,
+and the delay of the network on one. Each store has its own network namespace, and packets between the clusters take 40 ms each
+way. TCP has its default settings.
 
 ```sh
 go run ./test/cmd/standbybench -binary bin/seqkv -duration 5s -store-memory 4294967296 -standby-dir /dev/shm \
-    -cpus 0-11/12-23/24-31 -bench-flags '--rate 60000 --nodes 24 --players 500000'
+    -cases absent,copy,following,outage,remove,absent -cpus 0-9/10-22/23-30/31 \
+    -bench-flags '--rate 60000 --nodes 20 --players 300000'
 ```
 
-The VM's CPUs waited 268, 163 and 48 s for their host in the three runs, so the third says most. The first two reached a
-limit of 125 s before their last cases. Each case ran once per run, in this order, for only 5 s.
+Each case ran once per run, in this order, for only 5 s. The first column is the best of three runs of 76608a72, with one
+connection, 12 cores for the primary and 500,000 players; the two commits were not alternated. The others are a0903d37.
 
-| Case | Goal | Run 1 | Run 2 | Run 3 |
+| Case | Goal | Before | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|---|
+| Primary's p99 without a standby, first and last, ms | | 11.1 | 41.6, 9.0 | 9.8, 8.4 | 9.1, 9.1 |
+| p99 while it follows, ms | 1.1 times | 70.3 | 17.9 | 10.6 | 11.9 |
+| p99 while it is cut off, ms | 1.1 times | 25.6 | 22.4 | 9.4 | 9.8 |
+| p99 while it catches up, ms | 1.1 times | 28.8 | 69.8 | 20.7 | 25.3 |
+| Lag at p99, upper bound of its bucket, ms | 500 | | 905 | 80 | 113 |
+| The same in the 3 s after a step from no load, ms | | 905, with the row above | 1,280 | 640 | 905 |
+| Catch-up of 960,000 versions, per second | 180,000 | 92,000 | 123,000 | 173,000 | 158,000 |
+| The same without its first 1.5 s | 180,000 | | 150,000 | 218,000 | 201,000 |
+
+No transaction failed. Run 1 was the first on a new VM, and its standby used twice the CPU of the later ones; first accesses to the
+VM's memory are the guess. The load ends during the last second or two of a catch-up. One run of `-cases copy,switch` had a stall
+of 0.16 s in the switch and 3.8 s in the promotion, of which 3.7 are the check that the primary does not answer. The command has
+since gained a wait of 0.26 s.
+
+### Where the time goes
+
+| CPU per transaction | µs | In cores |
+|---|---|---|
+| The stripes on the primary's followers, in a profile of 13365307: S2 1.5, the join 0.8, the socket 0.6, and 1.0 for events, frames and the log | 3.9 | 0.24 cores at 60,000 tx/s, of the 9.5 that the primary uses |
+| The standby's leader, and each other store, in all | 21 and 15 | 3.1 of 8 cores |
+
+- **One connection** carried 73,000 to 92,000 tx/s, and 152,000 with buffers of 32 MiB, where one goroutine was the limit. Eight
+  stripes remove both limits, and the leader's share of the work. Those gains were not timed separately, nor was the shorter log.
+- **A new connection** needs about 1.5 s to open its window: the catch-up begins at 12,000 tx/s, and so does the first load. With
+  an MTU of 1,500 bytes it was no slower. A second load on the same connections had a lag of at most 226 ms.
+- **The p99 while it follows** is 1.1 to 1.3 times, and the leader is as busy as without a standby. The clusters share one VM's
+  memory and kernel, so separate machines must show how much of that is the feed.
+- **The p99 during a catch-up** is missed. The followers of the log also serve nodes, and the feed takes them from 9.5 to 10.4
+  of 13 cores. Not tried: yielding to `cluster_cpu`, which would lower the rate instead.
+- **From the archive,** in a directory, one store on four shared cores caught up with 150,000 tx/s on average and 289,000 at best.
+- **A watch of all keys** replays 540,000 transactions per second on that VM (`go test -bench WatchReplay -benchtime 500000x .`,
+  one run). Watches and the archiver now avoid the leader too; that was not timed.
+
+### A control for the shared machine
+
+With no standby at all, an unrelated cluster at 15,000 tx/s on the standby's cores raised the p99 from 8.5, 9.2 and 8.7 ms to 11.3 and 10.6, or
+1.2 to 1.3 times. That is as much as a following standby. [Separate machines](standby-on-separate-machines.md) showed no cost of a catch-up.
+
+### Bytes in the standby's log
+
+The standby's log had the events uncompressed, so its leader sent and wrote more than twice the bytes of the link. They are now one S2 block per batch,
+which a goroutine per batch compresses, so the follower's serial work does not grow. A stripe also read 2,048 batches and 1 MiB of entries at a time,
+most of them for other stripes, and now reads only its own. Both changes are timed together. With both clusters on three cores they gained nothing:
+44,000 versions per second against 49,000, one run each. Compression saves network and disk, and costs CPU.
+
+The command is that of [the results](#results). The commits were not alternated, and the later runs have `-duration 8s -outage 14s`, so the opening of
+the connections weighs less in their mean.
+
+| | `2f9823d2` | The same, with the primary in memory on 15 cores | `89e1ab62`, host busy | `89e1ab62` |
 |---|---|---|---|---|
-| Primary's p99 without a standby, ms | | 43.8 | 26.6 | 11.1 |
-| Copy of 600 MB of rows and the outcomes, s | | 52 | 57 | 48 |
-| p99 while it follows, ms | 1.1 times | 443 | 222 | 70.3 |
-| Lag at p99, upper bound of its bucket, ms | 500 | 1,280 | 905 | 905 |
-| p99 while it is cut off, ms, both times | 1.1 times | 85.3, 19.4 | 76.3, 26.5 | 25.6, 30.0 |
-| p99 while it catches up, ms | 1.1 times | 87.7 | 22.7 | 28.8 |
-| Catch-up of 960,000 versions, per second | 180,000 | 73,000 | 73,000 | 92,000 |
-| The same with TCP buffers of 32 MiB | 180,000 | | 120,000 | 152,000 |
-| p99 during that, ms | 1.1 times | 362 | 157 | 75.6 |
-| Stall of a switch under load, s | 2 | | | 0.05 |
-| From the loss of the primary to a commit, s | 10 | | | 3.8 |
+| Primary's p99 without a standby, ms | 10.0, 8.5 | 8.1, 6.4 | 11.8 | 8.8 |
+| While it follows | 10.2 | 7.9 | 15.9 | 9.3 |
+| While it is cut off | 8.8 | 7.4 | 12.6 | 8.1 |
+| While it catches up | 19.2 | 15.3 | 19.1 | 10.5 |
+| Lag at p99, ms | 80 | 80 | 113 | 80 |
+| The same in the 3 s after a step from no load | 1,280 | 1,280 | 905 | 905 |
+| Catch-up, versions per second | 146,000 | 119,000 | 195,000 | 208,000 |
+| The same after its first 2.5 s | 226,000 | 179,000 | 256,000 | 269,000 |
 
-Up to 243 of 300,000 transactions failed in five cases of the first two runs, and none in the third. The node that timed
-the switch had no delay to either cluster, and the promotion followed an idle primary. Of its 3.8 s, 3.7 are the check
-that the primary does not answer.
+In the run with a busy host, the VM's cores waited 21 s for the host's, against about 1 s in the others. The first 2 s of a catch-up still carry almost nothing.
 
-The goals of latency, lag and catch-up are missed, and no profile was taken. Leads:
+### Ten minutes without a link
 
-- With default buffers the feed carries little more than the commit rate, so the lag is mostly TCP's window and slow start.
-  The lag was not measured with the larger buffers.
-- One store of the primary joins, encodes and compresses the whole feed, and it may be the leader. The follower should prefer
-  another. A feed alone [raised the p99 by 38%](change-feed.md#at-60000-txs) before.
-- A standby that is cut off costs the primary nothing but its log, which then grows instead of recycling its files. That is
-  the candidate for the p99 of those cases. The baseline was the first load on a new cluster, and was not repeated later.
-- The case that follows came right after the copy, whose snapshot makes each store of the primary write a checkpoint.
+`standbybench -outage 600s -cases players,copy,outage,compare`, on one to three shared cores of a busy machine, with 50,000 players. The load continued
+during the catch-up, and both clusters then exported the same rows in every run. The cores were saturated, so the latencies and rates say little.
+
+| Source | Stores per cluster | Committed per second | Result |
+|---|---|---|---|
+| The log | 1 | 3,200 | 1,979,000 versions in 51 s |
+| The archive, with `--log-retention 128MiB` | 1 | 1,700 | 1,070,000 versions in 37 s |
+| The same, on one core | 1 | 1,500 | 998,000 versions in 109 s |
+| A new copy, with `--log-retention 64MiB` | 3 | 500 | Following 12 s after the link had returned |
+| A new copy, unplanned | 1 | 5,000 | Following after 25 s |
+
+The last run was meant to use the log, which had less than 2 GB. It probably reached the limit of one record per 2 KiB of `--memory`: with one node and
+a low rate, a record has few transactions.
 
 ## What failed
 
@@ -119,47 +174,31 @@ The goals of latency, lag and catch-up are missed, and no profile was taken. Lea
 - The first histogram of the delay had a median of 10 ms at 40 ms each way. A client's estimate of cluster time is a lower
   bound, and lacks the way back of its heartbeat.
 
+- With the lost primary's clock ahead, a promotion set its restore time in the future, and the nodes got `ID_EXPIRED` for
+  new transactions until then. The first simulated promotions found it in 3 of 12 seeds. Waiting before the batch left 2
+  of 30: a restart of all stores had set cluster time back during the wait, or a node's estimate was 8 ms behind. The restore
+  time is now that of the loss, and the batch follows a record that is dated 250 ms later.
+- `seqkv cluster recover` ended with an error on a standby that it had recovered, because it tried to commit there.
+- The standby's feed counted as a consumer, so the primary kept 10 minutes of log that nobody needed and did not recycle
+  its files. The standby, where the consumers arrive after a switch, kept 64 MiB. It is now the other way round.
+
 ## Tests
 
 ```sh
 go test ./test -run 'Standby|DevStartsAPair'                                       # processes, at a round trip of 80 ms
 go test ./test -run StandbySwitches -switch-count 40 -switch-seed 2
-go test ./internal/simulation -run TestSimulation -layout standby -seed-count 12   # and -layout standby-sharded
+go test ./internal/simulation -run TestSimulation -layout standby -seed-count 12   # standby-sharded, standby-promotion
 ```
 
 ## What remains
 
-Behavior:
-
-1. **A new copy that is automatic and leaves the old state promotable.** A bulk load needs an empty range, so
-   `--copy-again` deletes first. The plan: storage keeps its last consistent checkpoint across restarts, a promotion during
-   the copy is a batch that returns every copy to it, and moves of shards wait meanwhile. It needs twice the disk.
-2. **The copy at 2 TB.** One process loads all slices, and outcomes take one stream and the log: 72 hours at 60,000 tx/s
-   are about 700 GB. Share each slice among the stores with `bulkload.Part`, and stage outcomes as tables. The size of
-   slices has run only on megabytes. Copied rows are not in the standby's caches, and it does not know what the primary reads.
-3. **The goals of latency, lag and catch-up,** from the leads above. One connection carries the feed, so it needs larger TCP
-   buffers than the default, or several connections. The copy ran at only 12 MB/s, which was not traced.
-4. **Clients of the network API** follow only through nodes that have both clusters. `Dial` and the libraries do not leave an
-   endpoint that answers `STANDBY`, and only Go knows that it had no effect. Long snapshots end at a switch.
-5. **A switch cannot be cancelled.** If the standby is lost after the fence, the primary needs a promotion, which loses nothing
-   but starts a new history. A deposed cluster cannot follow, and must be emptied.
-6. **A former primary is fenced only by its direct successor.** A switch to a third cluster before it returns forgets it. A node
-   that restarts and reaches only the former primary uses it.
-7. A promotion leaves the expiry clock behind by the outage, until `seqkv clock advance`, and an ID that was dated ahead can
-   get a second outcome, both as after a restore.
-8. `seqkv load` and `import --bulk` first name the standby's feed as a watch, and give the real reason only with `--interrupt-feeds`.
-
-Surface, once the commands are shown:
-
-9. `node.StandbyOptions` become fields of `seqkv.Config`; `seqkv.ErrStandby`; the lag as a field of `seqkv status`, which now
-   only warns from 5 s on; an alert on `seqkv_standby_lag_seconds`; the S3 flags for `--primary-archive`.
-10. Show `standby`, `dev --standby`, `node --standby-stores`, `--standby-relay` and `--accept-lag`, `backup --accept-lag` and
-    `store --primary-archive`. Write the docs, the changelog and the runbook. That must say that a primary which is only
-    cut off keeps committing, that both clusters need the same `--outcome-retention`, and that both get new binaries
-    before either is finalized.
-
-Tests:
-
-11. Promotions, steps of one cluster's clock, changes of topology and a second host relay in the simulation, and planted bugs.
-    A forced recovery on either side, `--standby-relay`, an archive in a bucket and two releases have not run at all.
-12. The goals on separate machines, and an outage of 10 minutes at 60,000 tx/s, which exceeds the log and needs the archive.
+1. **An outage of 10 minutes at 60,000 tx/s,** which exceeds the log and needs an archive of 15 GB. The link of
+   the benchmark has no loss, an MTU of 64 KiB and BBR.
+2. **A node that restarts and reaches only a former primary uses it,** until that is fenced. Nodes have no disk, and the former
+   primary cannot tell a promoted standby from a lost one. Only a witness in a third region could.
+3. **A transaction can have an outcome in both histories** if its ID is dated after the promotion.
+4. With several queue partitions on other stores, each stripe receives all of their entries.
+5. A deposed cluster cannot follow, and must be emptied. So must a standby after a new history on either side.
+6. Two releases have not run in a pair, because only this one has a standby. `test/standbyupgrade_test.go` covers the refusal of an earlier or
+   unfinalized cluster, and a rolling restart of each side.
+7. [The limits of the copy](standby-copy.md#what-remains).

@@ -94,3 +94,22 @@ transactions for 2.7, 3.2 and 2.8 s. The path of a start is unchanged, so a stor
 - The first run of the direct read showed no gain in rate. The machine's noise was as large as the gain, and unrelated functions had
   slowed by 15%.
 - We expected the reads to be most of the cost with no locality. After the change, writing is more.
+
+## What remains of a cold player
+
+`perf` covered the cold round of `BenchmarkLogin`, which reported 115 µs, on four shared cores. It attributed 100 µs per player.
+
+| Work | µs |
+|---|---|
+| 1.19 calls of `pread`, with the exit to the hypervisor and two context switches each | 45 |
+| Go's monitor thread, and its handoffs of processors whose thread is blocked | 9 |
+| Filters, block indexes, decompression and the merge | 14 |
+| The lookup in the cache, the insertion and the eviction | 10 |
+| The goroutine of the miss, its stack, the scheduler and the benchmark itself | 22 |
+
+So blocking reads alone take 54 of the goal's 60 µs. Only reads that are submitted in batches without a waiting thread, as with
+`io_uring`, could reach it. That was not built: the default profiles of container runtimes refuse it, so it would be a second read path, and 2,000 logins per
+second take a quarter of a core in the whole cluster.
+
+With no locality, 1,000,000 players and stores of 384 MiB on those cores, four steps of 30 s had 2,950, 2,930, 2,530 and 2,820 tx/s per core, with 2.4 to 3.7 reads per
+transaction. Of the stores' CPU, misses were 19%, compactions 19%, the apply 7%, checkpoints 6% and eviction 5%. No function had more than 5%, and nothing was changed.

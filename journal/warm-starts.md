@@ -162,3 +162,43 @@ Alternated with `b5e2587` once, at `9562596`:
 
 So the ratio is 1.8, 1.2 and 2.2, and **the target of 1.5 is missed in two runs of three**. One warmer, the final checkpoint and the
 catch-up of the log still raise the use of the shared cores from about 72% to 82%. A login cost 509, 577 and 1,149 µs.
+
+## All stores in the fifth release
+
+The goal is no refusal from 5 s after a kill of all stores. **It is missed with six stores.** Each row is one model-run trial of `--event restart-all`, with the tables in the page cache.
+
+| Cluster | Machine | Load before the kill, s | Share of the cache from saved rows | Load of the cache, s | Last refusal, s |
+|---|---|---|---|---|---|
+| The command above: 6 stores, 1,000,000 of 10,000,000 players online, 30,000 tx/s | 32 vCPUs, no other work | 90 | 47 to 70% | 15 to 21 | **19 or later.** A timeout ended the run about 22 s after the kill, without its check. |
+| 6 stores of 620 MiB, 200,000 of 1,300,000, 6,000 tx/s | 4 shared cores | 80 | 52 and 91% in two stores | Up to 16 | **11** |
+| 3 stores of 1,100 MiB, 200,000 of 1,200,000, 6,000 tx/s | The same | 130 | 81 to 89% | 4.3 to 6.5 | 4.7 |
+
+All stores share one machine's cores here, and those are the limit. A profile of the first 6 s of the second row is flat: the ranges that no image had
+took 17% of the stores' CPU, the images 7%, splitting the backlog for the shards 7%, applying it 6%, and the garbage collector at least 7%. In the third row an
+image cost about 8 µs per player, and the last 15% of the players took two thirds as much as all images.
+
+So the coverage of the images matters most, and it needs six or seven checkpoints after a start or an import. A planned stop of all stores uses [dumps](restart-state.md) instead, and was not timed under load either.
+
+### With full images
+
+One model-run trial at `ba3ac114`, with a profiler, on four cores of a busy machine, after 200 s of load:
+
+```sh
+seqkv bench --stores 6 --store-memory-mib 620 --players 1300000 --online-players 200000 --login-rate 200 --nodes 4 --rate 5000 \
+    --store-flag=--log-retention=256MiB --warmup 190s --event restart-all --skip-scan
+```
+
+The last refusal came **6.0 s** after the kill, and the check passed. The images supplied 85 to 95% of each cache.
+
+| Time after the kill | |
+|---|---|
+| 0.7 s | The log has a leader and a sequencer. |
+| 2.6 to 5.3 s from their start | The stores have loaded their images. |
+| 4.3 / 5.1 / 7.2 s | The first, the median and the last store are ready. Commits resume with the first. |
+
+**What stands in the way is CPU time.** From the second to the fifth second the stores alone used 3.2 to 4.1 of the four cores, and the full load needs 3.1. Of their 25 s in the first 8 s, the images took
+4.8 s, the ranges without an image 2.1, applying the log 1.6, reading it 1.1, the collector 1.0 and compactions 1.0. An image costs 8 µs per player and copy, of which 70% is the merge with its
+deltas. Images that cost nothing would save about 1.2 s here.
+
+The first row above has five times the players on four times the cores, so by this count it needs at least 7.5 s. The goal thus needs about one core per 120,000 cached players of a
+store, which the stores of one machine do not have. Separate machines were not timed under load.

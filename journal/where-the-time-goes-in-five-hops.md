@@ -6,7 +6,7 @@
 and releases verdicts, the copies of a shard pass its stream on, and a throttled leader hands over. Those changes act on the cost of
 packets and on unequal machines, which one machine does not have.
 
-1. At the brief's size, what does each change gain by itself, and how far are p50 and p99 from `97845f1` and from the probe? That
+1. At the reference size, what does each change gain by itself, and how far are p50 and p99 from `97845f1` and from the probe? That
    takes 3 log machines and 12 stores of 8 vCPUs, and 18 hosts of 4.
 2. Does one log carry 180,000 tx/s from 1,000 nodes, and if not, which machine and resource stop it? The answer decides whether the
    queue partitions can go. That takes 24 stores and 36 hosts.
@@ -20,7 +20,7 @@ packets and syncs of this layout, and ran between the runs. Three values are the
 The limit from the round trip of 2 ms is 5.8 ms. The practical limit is the probe, because the network is a tunnel in user space whose
 delay grows with a machine's packet rate, and because the machines' hosts withhold up to 60% of their CPU.
 
-## First look at the brief's size
+## First look at the reference size
 
 `76f7d6f6`, 400 nodes, 2,000,000 players, 60,000 tx/s for 30 s. No machine was replaced. The rows are in the order of the runs.
 
@@ -67,7 +67,7 @@ The log's machines were a third idle in the overload, so the limit was serial wo
 - One follower sent all streams to storage, 110 MB/s, and it also ran the sequencer's standby.
 - Followers synced 205 to 350 times per second against the leader's 1,030, and had to ask for 4 to 8% of the blocks.
 
-## The brief's size
+## The reference size
 
 `1b96f970`, which fixes those faults, alternated with `97845f1`; 30 s each. The 33 machines were kept from the target's cluster below.
 In its trials, 6 of the first 21 machines of 8 vCPUs and 8 of the first 26 hosts had lost more than a fifth of their CPU, and were left out.
@@ -144,7 +144,7 @@ With partitions, the read is the longest phase. The index must fetch each batch'
 and the interval between probes is at its limit of 8 ms. The next step is to index the entries when the sequencer drains them, or to
 let the partitions' replicas supply the recent writes.
 
-Automatic partitions were restored after these runs. In one run of `6742092d` on the brief's machines, the load opened three of them, and
+Automatic partitions were restored after these runs. In one run of `6742092d` on the machines of the reference size, the load opened three of them, and
 130,000 tx/s from 18 hosts then had a p50 of 37 ms and a p99 of 138 ms, with 0.03% failed. They have not opened under the load of
 relays alone on separate machines, and the target has not run with default settings.
 

@@ -6,10 +6,10 @@ Relays on the hosts, entries to all log replicas and reads from the log's recent
 On one machine a packet costs almost nothing and the delay is fixed. On separate machines the delay grows with a machine's packet
 rate, and the probe collapsed there without pacing. So one machine cannot answer this:
 
-At the brief's size, does the new path lower p50 and p99 against `97845f1` on the same machines, does its pacing hold, and which
+At the reference size, does the new path lower p50 and p99 against `97845f1` on the same machines, does its pacing hold, and which
 phase is the longest now?
 
-The smallest cluster for that is the brief's: 3 log machines and 12 stores of 8 vCPUs, and 18 hosts of 4.
+The smallest cluster for that has 3 log machines and 12 stores of 8 vCPUs, and 18 hosts of 4.
 
 ## Method
 

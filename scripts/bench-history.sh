@@ -2,6 +2,7 @@
 # Runs the trade benchmark on one machine beside consumers of its history, and prints one line per case.
 #   none     no consumer
 #   active   WATCHES watches of players, a watch of all keys and an archiver; then the restore of that archive
+#   archived an archiver alone, with its lags and cores; then the size of its index, and the history of some players
 #   stalled  a watch of all keys that is not read, and a paused archiver
 # Usage: [NODES=400 RATE=60000 DURATION=60 WARMUP=10 PLAYERS=1000000 WATCHES=100000] \
 #            scripts/bench-history.sh SEQKV_BINARY CASE...
@@ -89,6 +90,30 @@ run_active() {
   local TIMEFORMAT='whole restore: %1R s'
   { time "$binary" restore --from "$directory/archive" --stores "$stores"; } 2>&1 |
     grep -E '^[a-z ]+: [0-9]+ [a-z]+ in|^whole|^seqkv' | paste -s -d ';' | sed 's/^/  /'
+}
+
+run_archived() {
+  start_bench
+  start_archiver
+  wait_until "$bench_pid" grep -q 'of warm-up' "$directory/bench.log"
+  sleep "$warmup"
+  local end=$((SECONDS + duration))
+  while ((SECONDS < end)); do
+    curl -s "http://$archiver_address/metrics" | grep -E '^(seqkv_archive_(index_)?lag_seconds|process_(cpu_seconds_total|resident_memory_bytes)) '
+    sleep 0.25
+  done >"$directory/samples"
+  finish_bench archived
+  query_json "$directory/report.json" "'  committed per second:', data['committed_per_second']"
+  awk -v duration="$duration" '!($1 in first) { first[$1] = $2 } $2 > max[$1] { max[$1] = $2 } END {
+    printf "  max lag %.2f s, max index lag %.2f s, %.2f cores, %d MB\n", max["seqkv_archive_lag_seconds"],
+      max["seqkv_archive_index_lag_seconds"], (max["process_cpu_seconds_total"] - first["process_cpu_seconds_total"]) / duration,
+      max["process_resident_memory_bytes"] / 1e6 }' "$directory/samples"
+  stop_jobs
+  (cd "$directory/archive" && du -sm -- */ | xargs echo '  MiB:')
+  local TIMEFORMAT='  history: %3R s'
+  for player in 00000001 00001234 00012345; do
+    time "$binary" history "player/$player/" --from "$directory/archive" --newest-first --limit 100 >/dev/null 2>&1
+  done
 }
 
 run_stalled() {

@@ -32,6 +32,7 @@ log_store_count=3
 # A fault comes this many seconds into its row. A transaction counts in the second of its arrival and is retried for 2 s,
 # so those that the fault interrupts would otherwise count in the previous row.
 fault_delay=3
+outage_seconds=3
 addresses=${STORES//,/:$PORT,}:$PORT
 # A command learns the other stores from these. With all addresses, each node would begin by dialing every store.
 first_addresses=$(cut -d, -f1-6 <<<"$addresses")
@@ -80,17 +81,27 @@ stop_store() {
   while ps -L -o stat= -p "$pid" | grep -qv Z; do sleep 0.05; done
 }
 
-# sample_metrics HOST END appends the metrics of the store and the machine to a file, every 10 s until END.
+print_metrics() { curl -s -m 5 "$(print_listen_host "$1" 127.0.0.1):$ADMIN_PORT/metrics"; }
+
+# is_leader HOST succeeds if that store leads the commit log. It takes a second, so that no successor sees itself leading.
+is_leader() {
+  local metrics
+  metrics=$(print_metrics "$1")
+  sleep 1
+  [[ $metrics == *'seqkv_log_leader{group="0"} 1'* ]]
+}
+
+# sample_metrics HOST END OFFSET appends the metrics of the store and the machine to a file, every 10 s until END. Samples
+# of all stores in the same second would delay the load, so each has its own OFFSET in seconds.
 sample_metrics() {
   while ((EPOCHSECONDS < $2)); do
     {
       echo "time $EPOCHSECONDS"
       awk '/^cpu / { print "machine_idle_ticks", $5 + $6; print "machine_steal_ticks", $9 }' /proc/stat
       awk '$3 ~ /^(vd|sd|xvd)[a-z]$|^nvme[0-9]+n1$/ { count += $4 } END { print "machine_disk_reads", count }' /proc/diskstats
-      curl -s -m 5 "$(print_listen_host "$1" 127.0.0.1):$ADMIN_PORT/metrics" |
-        grep -E '^(seqkv|process_cpu)' | grep -v _bucket || true
+      print_metrics "$1" | grep -E '^(seqkv|process_cpu)' | grep -v _bucket || true
     } >>"$RESULTS/$1.metrics"
-    sleep $((10 - EPOCHSECONDS % 10))
+    sleep $((10 - (EPOCHSECONDS + $3) % 10))
   done
 }
 
@@ -99,7 +110,7 @@ run_store() {
   [ -n "$start" ] ||
     start=$("$SEQKV" load --insecure --stores "$first_addresses" --players "$PLAYERS" --exclude-from-lease --print-start-time)
   for ((index = 0; index < ${#store_hosts[@]}; index++)); do [ "${store_hosts[index]}" != "$host" ] || break; done
-  sample_metrics "$host" $((start + run_seconds + 10)) &
+  sample_metrics "$host" $((start + run_seconds + 10)) "$index" &
   for row in "${rows[@]}"; do
     read -r name first end <<<"$row"
     sleep_until $((start + first + fault_delay))
@@ -109,6 +120,23 @@ run_store() {
       sleep $((index * RESTART_INTERVAL))
       stop_store TERM
       start_store "$host"
+      ;;
+    restart-log:[012])
+      sleep $((index * (end - first) / log_store_count))
+      stop_store TERM
+      start_store "$host"
+      ;;
+    kill-leader:[012])
+      is_leader "$host" || continue
+      stop_store KILL
+      sleep "$outage_seconds"
+      start_store "$host"
+      ;;
+    pause-leader:[012])
+      is_leader "$host" || continue
+      kill -STOP "$(cat "$DIRECTORY/pid")"
+      sleep "$outage_seconds"
+      kill -CONT "$(cat "$DIRECTORY/pid")"
       ;;
     lose-and-restart:*)
       # The stores that restart are spread evenly over the others with shards.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
+	"github.com/seqkv/seqkv/test/proxy"
 	"github.com/seqkv/seqkv/test/workload"
 )
 
@@ -80,6 +81,31 @@ func TestRefusalsForAHotKeyStayTrueThroughFailovers(t *testing.T) {
 		require.NoError(t, cluster.WaitForRecovery(t.Context()))
 	}
 	waitForGrowth(t, &load.refusalCount, &load.commitCount)
+	load.stop()
+	checkHistory(t, cluster, withFaults)
+}
+
+// A node sends its entries again after a reset, and cannot tell whether the first copies have arrived.
+func TestResentEntriesForAHotKeyAreNotAborted(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	client, load := cluster.Clients[3], startHotKeyLoad(t, cluster.Clients[:3])
+	waitForGrowth(t, &load.refusalCount)
+	isOutbound := func(link proxy.Link) bool { return link.From == client.Name }
+	for range 3 {
+		version := read(t, client, "hot").Version
+		removeRule := cluster.Network.AddRule(proxy.Rule{Matches: isOutbound})
+		var callers sync.WaitGroup
+		for range 20 {
+			transaction := newPut("hot", "resent")
+			transaction.ReadVersion, transaction.ReadKeys = &version, []string{"hot"}
+			callers.Go(func() { client.Commit(t.Context(), client.DB.NewID().String(), transaction) })
+		}
+		waitForGrowth(t, &load.refusalCount)
+		cluster.Network.Reset(isOutbound)
+		removeRule()
+		callers.Wait()
+	}
 	load.stop()
 	checkHistory(t, cluster, withFaults)
 }

@@ -49,3 +49,25 @@ func TestDevTradeWorksWhenPasted(t *testing.T) {
 		require.NoError(t, dev.Stop(syscall.SIGTERM, harness.RecoveryTimeout))
 	}
 }
+
+func TestDevArchiveIsInTheStatus(t *testing.T) {
+	t.Parallel()
+	directory := createDirectory(t)
+	logPath := filepath.Join(directory, "dev.log")
+	dev, err := devcluster.StartChild(exec.Command(getBinary(t), "dev", "--archive", "--dir", filepath.Join(directory, "data"),
+		"--base-port", "0", "--stores", "1", "--replicas", "1", "--nodes", "1"), logPath)
+	require.NoError(t, err)
+	t.Cleanup(dev.Kill)
+	endpointPattern, lagPattern := regexp.MustCompile(`HTTP/JSON\) +(\S+)\n`), regexp.MustCompile(`(?m)^Archive .* behind`)
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		output, err := os.ReadFile(logPath)
+		if match := endpointPattern.FindSubmatch(output); match != nil {
+			output, err = exec.CommandContext(ctx, getBinary(t), "status", "--endpoint", string(match[1])).CombinedOutput()
+		}
+		if !lagPattern.Match(output) {
+			return errors.Join(err, errors.New("no lag of the archive in the output: "+string(output)))
+		}
+		return nil
+	}))
+	require.NoError(t, dev.Stop(syscall.SIGTERM, harness.RecoveryTimeout))
+}

@@ -71,14 +71,14 @@ var plantedBugs = []plantedBug{
 		rules:       []history.Rule{history.RuleSerializable},
 	},
 	{
-		name: "verdict before commit", path: "internal/sequencer/machine/pipeline.go",
+		name: "verdict before commit", path: "internal/sequencer/machine/previous.go",
 		original:    "m.environment.Commit(write)",
 		replacement: "m.environment.Publish(b.Verdicts); m.environment.Commit(write)",
 		faults:      []harness.Fault{harness.Kill.WithTarget(faultplan.Sequencer)},
 		rules:       lostCommitRules,
 	},
 	{
-		name: "withheld verdict before commit", path: "internal/sequencer/machine/pipeline.go",
+		name: "withheld verdict before commit", path: "internal/sequencer/machine/previous.go",
 		original:    "m.environment.Commit(write)",
 		replacement: "m.publish(m.resolver.TakeWithheldVerdicts()); m.environment.Commit(write)",
 		faults:      []harness.Fault{harness.PartitionFromStores.WithTarget(faultplan.Sequencer), harness.PowerLossAll},

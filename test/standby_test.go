@@ -26,7 +26,6 @@ import (
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/devcluster"
-	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/standby"
@@ -88,7 +87,7 @@ func TestStandbySwitchesWithFaults(t *testing.T) {
 	tlsDirectory := createDirectory(t)
 	require.NoError(t, exec.CommandContext(t.Context(), getBinary(t), "certs", "--tls-dir", tlsDirectory).Run())
 	p := startPair(t, devcluster.Options{TLSDirectory: tlsDirectory}, shardedStandby)
-	first := workload.NewClient("first", p.openNode("first", p.primary, node.StandbyOptions{}), p.recording.Recorder)
+	first := workload.NewClient("first", p.openNode("first", p.primary, seqkv.Config{}), p.recording.Recorder)
 	options := workload.Options{Seed: *switchSeed, HasDeadlines: true}
 	stop := startCustomWorkload(t, []*workload.Client{first}, options)
 	require.NoError(t, harness.WaitForCommits(t.Context(), []*workload.Client{first}))
@@ -147,7 +146,7 @@ func readItem(ctx context.Context, db *seqkv.DB, key string) (txn.Item, error) {
 func TestStandbyRefusesWhatNeedsThePrimary(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, singleStore, singleStore)
-	ctx, primary := t.Context(), p.openNode("primary", p.primary, node.StandbyOptions{})
+	ctx, primary := t.Context(), p.openNode("primary", p.primary, seqkv.Config{})
 	written := requirePut(t, primary, "key", "value")
 	_, err := runStandbyCommand(ctx, p.primary, "start", "--from", p.standby.StoreAddresses[0])
 	require.ErrorContains(t, err, "must be a new cluster")
@@ -155,7 +154,7 @@ func TestStandbyRefusesWhatNeedsThePrimary(t *testing.T) {
 	p.startStandby()
 	p.waitUntilCaughtUp()
 
-	strict := p.openNode("strict", p.standby, node.StandbyOptions{})
+	strict := p.openNode("strict", p.standby, seqkv.Config{})
 	_, commitErr := commitPut(ctx, strict, "key", "other")
 	require.NotErrorIs(t, commitErr, seqkv.ErrOutcomeUnknown)
 	_, readErr := readItem(ctx, strict, "key")
@@ -167,7 +166,7 @@ func TestStandbyRefusesWhatNeedsThePrimary(t *testing.T) {
 		require.ErrorContains(t, err, p.primary.StoreAddresses[0])
 	}
 
-	lagging := p.openNode("lagging", p.standby, node.StandbyOptions{AcceptsLag: true})
+	lagging := p.openNode("lagging", p.standby, seqkv.Config{AcceptLag: true})
 	item, err := readItem(ctx, lagging, "key")
 	require.NoError(t, err)
 	require.Equal(t, txn.Item{Key: []byte("key"), Value: []byte("value"), Version: written.Version, Exists: true}, item)
@@ -186,7 +185,7 @@ func TestStandbyRefusesWhatNeedsThePrimary(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(output), `"row_count":1`)
 
-	_, err = p.primary.RunCommand(ctx, "load", "--players", "200", "--min-bulk-size", "1", "--interrupt-feeds",
+	_, err = p.primary.RunCommand(ctx, "load", "--players", "200", "--min-bulk-size", "1",
 		"--stores", p.primary.StoreAddresses[0])
 	require.ErrorContains(t, err, "would lack its rows")
 	_, err = runStandbyCommand(ctx, p.standby, "promote", "--accept-lost-commits")
@@ -246,7 +245,7 @@ func TestStandbyCompletesAnAbandonedSwitch(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, singleStore, singleStore)
 	p.startStandby()
-	db, former := p.addPairedClients()[0].DB, p.openNode("former", p.primary, node.StandbyOptions{})
+	db, former := p.addPairedClients()[0].DB, p.openNode("former", p.primary, seqkv.Config{})
 	p.waitUntilCaughtUp()
 	watcher, err := db.Watch(t.Context(), seqkv.WatchRequest{})
 	require.NoError(t, err)
@@ -315,7 +314,7 @@ func TestStandbyFollowsThroughAnotherStore(t *testing.T) {
 	p.waitUntilCaughtUp()
 	name := p.findLogLeader(p.standby).Name + standby.PeerNameSuffix
 	p.primary.Network.AddRule(proxy.Rule{Matches: harness.NewIsolationRule(name).Matches})
-	requirePut(t, p.openNode("primary", p.primary, node.StandbyOptions{}), "key", "value")
+	requirePut(t, p.openNode("primary", p.primary, seqkv.Config{}), "key", "value")
 	p.requireEqualContent()
 }
 
@@ -373,7 +372,7 @@ func TestStandbyPromotionLosesOnlyWhatItReports(t *testing.T) {
 	stop = startCustomWorkload(t, clients, workload.Options{Seed: 2, OmitsWatches: true})
 	heal = p.cutLink()
 	p.restartStores(p.primary.Stores...)
-	former := p.openNode("former", p.primary, node.StandbyOptions{})
+	former := p.openNode("former", p.primary, seqkv.Config{})
 	lost = append(lost, requirePut(t, former, "lost/3", "3"))
 	require.NoError(t, harness.WaitForCommits(ctx, clients))
 	require.NotEmpty(t, p.waitForStatus(p.standby, func(standby.Status) bool { return true }).UnfencedClusterID)
@@ -399,7 +398,7 @@ func TestStandbyCopiesInSlices(t *testing.T) {
 	t.Parallel()
 	skipWithRaceDetector(t)
 	p := startPair(t, devcluster.Options{Replicas: 1, SplitKeys: []string{"row/1", "row/2"}}, shardedStandby)
-	db := p.openNode("writer", p.primary, node.StandbyOptions{})
+	db := p.openNode("writer", p.primary, seqkv.Config{})
 	const rowCount = 300
 	writeRow := func(ctx context.Context, index int, isDeleted bool) error {
 		mutation := seqkv.Mutation{
@@ -446,7 +445,7 @@ func TestStandbyCopiesInSlices(t *testing.T) {
 func (p *clusterPair) outrunStandby() {
 	t := p.t
 	heal := p.cutLink()
-	db, primary := p.openNode("primary", p.primary, node.StandbyOptions{}), p.connect(p.primary)
+	db, primary := p.openNode("primary", p.primary, seqkv.Config{}), p.connect(p.primary)
 	state, err := primary.FetchState(t.Context())
 	require.NoError(t, err)
 	// A reset drops the frames that the link holds.
@@ -501,50 +500,21 @@ func (p *clusterPair) bypassFeed(db *seqkv.DB) {
 	require.NoError(t, err)
 }
 
-// Without an archive, an operator has the standby copy again. The primary has deleted and bulk-loaded rows meanwhile.
-func TestStandbyCopiesAgain(t *testing.T) {
-	t.Parallel()
-	p := startPair(t, singleStore, singleStore)
-	ctx, db := t.Context(), p.openNode("primary", p.primary, node.StandbyOptions{})
-	requirePut(t, db, "deleted", "value")
-	p.startStandby()
-	p.waitUntilCaughtUp()
-	again := []string{"start", "--copy-again", "--min-bulk-size", "1", "--from", p.primary.StoreAddresses[0]}
-	_, err := runStandbyCommand(ctx, p.standby, again...)
-	require.ErrorContains(t, err, "this one has not")
-	_, err = runStandbyCommand(ctx, p.primary, "remove")
-	require.NoError(t, err)
-	isStopped := func(status standby.Status) bool { return status.State == standby.StateStopped }
-	p.waitForStatus(p.standby, isStopped)
-	p.bypassFeed(db)
-	p.startStandby()
-	p.waitForStatus(p.standby, func(status standby.Status) bool { return strings.Contains(status.Failure, "a bulk load added rows") })
-	_, err = runStandbyCommand(ctx, p.standby, again...)
-	require.NoError(t, err)
-	p.waitUntilCaughtUp()
-	p.requireEqualContent()
-}
-
-// A standby that is still copying has nothing to lose, so it starts again by itself.
+// The changes to the rows of the first copy are gone before that has ended.
 func TestStandbyRestartsItsCopy(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, singleStore, singleStore)
-	ctx, db := t.Context(), p.openNode("primary", p.primary, node.StandbyOptions{})
+	ctx, db := t.Context(), p.openNode("primary", p.primary, seqkv.Config{})
 	requirePut(t, db, "deleted", "value")
 	heal := p.primary.Network.AddRule(proxy.Rule{Matches: func(link proxy.Link) bool {
-		return isBetweenRegions(link) && link.Service == store.Service && link.FrameType == store.TypeChanges
+		return isBetweenRegions(link) && link.Service == store.Service && link.FrameType == store.TypeStripe
 	}})
+	releaseRows := p.holdCopy(stagingStage)
 	p.startStandby()
-	standbyStores := p.connect(p.standby)
-	require.NoError(t, harness.WaitUntil(ctx, func(ctx context.Context) error {
-		state, err := standbyStores.FetchState(ctx)
-		if err == nil && !state.Replication.Copy.HasAllRows {
-			err = errors.New("the standby lacks rows")
-		}
-		return err
-	}))
 	_, err := runStandbyCommand(ctx, p.standby, "promote", "--accept-lost-commits")
-	require.ErrorContains(t, err, "has not completed its copy")
+	require.ErrorContains(t, err, "has not copied all rows")
+	releaseRows()
+	p.waitForState(p.standby, outcomeStage.isReached)
 	_, err = runStandbyCommand(ctx, p.primary, "remove")
 	require.NoError(t, err)
 	p.bypassFeed(db)
@@ -628,7 +598,7 @@ func TestErasureReachesTheStandby(t *testing.T) {
 	p.startStandby()
 	p.waitUntilCaughtUp()
 	secret := fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64())
-	requirePut(t, p.openNode("primary", p.primary, node.StandbyOptions{}), "player/alice/name", secret)
+	requirePut(t, p.openNode("primary", p.primary, seqkv.Config{}), "player/alice/name", secret)
 	p.waitUntilCaughtUp()
 	require.NotEmpty(t, findMarkerFiles(t, p.standby.Stores[0].DataDirectory, []byte(secret)))
 	erase := func(timeout string) error {
@@ -651,6 +621,7 @@ func TestDevStartsAPair(t *testing.T) {
 	for _, expected := range []string{"1", "2"} {
 		dev := exec.CommandContext(t.Context(), getBinary(t), "dev", "--standby", "--dir", directory, "--base-port", "0",
 			"--stores", "1", "--replicas", "1", "--nodes", "1")
+		dev.Stderr = t.Output()
 		pipe, err := dev.StdoutPipe()
 		require.NoError(t, errors.Join(err, dev.Start()))
 		var standbyAddress, endpoint string
@@ -661,6 +632,7 @@ func TestDevStartsAPair(t *testing.T) {
 				endpoint = fields[len(fields)-1]
 			}
 		}
+		require.NotEmpty(t, endpoint, "seqkv dev has exited")
 		require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
 			return exec.CommandContext(ctx, getBinary(t), "standby", "switch", "--stores", standbyAddress).Run()
 		}))

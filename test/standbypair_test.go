@@ -16,7 +16,6 @@ import (
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/devcluster"
-	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/standby"
 	"github.com/seqkv/seqkv/internal/store/client"
@@ -73,12 +72,11 @@ func (p *clusterPair) cutLink() (heal func()) {
 	return func() { healPrimary(); healStandby() }
 }
 
-func (p *clusterPair) openNode(name string, cluster *harness.Cluster, options node.StandbyOptions) *seqkv.DB {
+func (p *clusterPair) openNode(name string, cluster *harness.Cluster, config seqkv.Config) *seqkv.DB {
 	ctx, cancel := context.WithTimeout(p.t.Context(), harness.RecoveryTimeout)
 	defer cancel()
-	db, err := seqkv.Open(node.WithStandbyOptions(ctx, options), seqkv.Config{
-		Name: name, StoreAddresses: cluster.StoreAddresses, ExcludeFromLease: true, TLSDirectory: p.tlsDirectory,
-	})
+	config.Name, config.StoreAddresses, config.ExcludeFromLease, config.TLSDirectory = name, cluster.StoreAddresses, true, p.tlsDirectory
+	db, err := seqkv.Open(ctx, config)
 	require.NoError(p.t, err)
 	p.t.Cleanup(func() { _ = db.Close() })
 	return db
@@ -89,7 +87,7 @@ func (p *clusterPair) addPairedClients() []*workload.Client {
 	p.recording.Clients = nil
 	for index, order := range [][]*harness.Cluster{{p.primary, p.standby}, {p.standby, p.primary}} {
 		name := fmt.Sprintf("paired-%d", index+1)
-		db := p.openNode(name, order[0], node.StandbyOptions{StoreAddresses: order[1].StoreAddresses})
+		db := p.openNode(name, order[0], seqkv.Config{StandbyStoreAddresses: order[1].StoreAddresses})
 		p.recording.Clients = append(p.recording.Clients, workload.NewClient(name, db, p.recording.Recorder))
 	}
 	return p.recording.Clients

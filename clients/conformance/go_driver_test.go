@@ -28,6 +28,12 @@ func startGoDriver(t *testing.T, config clientConfig) planRunner {
 		if p.Watch != nil {
 			return runGoWatch(t.Context(), db, p.Watch)
 		}
+		if p.Consumer != "" {
+			return runGoConsumer(t.Context(), db, p.Consumer)
+		}
+		if p.ReadsHistory {
+			return runGoHistory(t.Context(), db)
+		}
 		if p.ReadsSnapshot {
 			return runGoSnapshot(t.Context(), db, p.Steps[0], p.Steps[1])
 		}

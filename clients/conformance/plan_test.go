@@ -34,6 +34,10 @@ type plan struct {
 	CancelAfter int
 	// Watch, if set, replaces the transaction.
 	Watch *watchPlan
+	// Consumer, if not empty, replaces the transaction with a member of that consumer.
+	Consumer string
+	// ReadsHistory replaces the transaction with the calls of runGoHistory.
+	ReadsHistory bool
 	// ReadsSnapshot replaces the transaction with a long snapshot. Steps are then one get and one scan of all pages,
 	// and the result has one attempt, in which each has one read.
 	ReadsSnapshot bool
@@ -79,6 +83,8 @@ type result struct {
 	Tag      int
 	Attempts []attempt
 	Events   []history.Event
+	// Lines are the result of ReadsHistory.
+	Lines []string
 	// Outcome has the upper-case names of RESP until normalizeNames is called.
 	Outcome *history.Outcome
 	// ScriptResult is that of Outcome.

@@ -31,14 +31,17 @@ const testToken = "token-0123456789abcdef"
 func serve(t *testing.T, tested library, policy security.Policy, database frontend.Database) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	t.Cleanup(startServer(tested, listener, policy, database))
+	return listener.Addr().String()
+}
+
+func startServer(tested library, listener net.Listener, policy security.Policy, database frontend.Database) (stop func()) {
 	gateway := frontend.NewGateway(policy)
 	gateway.SetDatabase(database)
 	if tested.usesRESP() {
-		t.Cleanup(resp.StartServer(listener, gateway).Close)
-	} else {
-		t.Cleanup(grpc.StartServer(listener, gateway).Close)
+		return resp.StartServer(listener, gateway).Close
 	}
-	return listener.Addr().String()
+	return grpc.StartServer(listener, gateway).Close
 }
 
 func newPlan(steps ...step) plan { return plan{Steps: steps} }

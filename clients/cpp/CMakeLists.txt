@@ -15,8 +15,8 @@ find_package(OpenSSL REQUIRED)
 # Asio is header-only, and no installed header includes it.
 find_path(ASIO_INCLUDE_DIR asio.hpp REQUIRED)
 
-add_library(seqkv src/client.cpp src/connection.cpp src/hedge.cpp src/mutations.cpp src/nodes.cpp src/resp.cpp
-                  src/snapshot.cpp src/transaction.cpp src/watch.cpp)
+add_library(seqkv src/client.cpp src/connection.cpp src/consumer.cpp src/hedge.cpp src/history.cpp src/mutations.cpp
+                  src/nodes.cpp src/resp.cpp src/snapshot.cpp src/transaction.cpp src/watch.cpp)
 add_library(seqkv::seqkv ALIAS seqkv)
 set_target_properties(seqkv PROPERTIES POSITION_INDEPENDENT_CODE ON)
 target_compile_features(seqkv PUBLIC cxx_std_17)

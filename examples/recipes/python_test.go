@@ -2,6 +2,7 @@ package recipes
 
 import (
 	"context"
+	"net"
 	"os"
 	"os/exec"
 	"testing"
@@ -9,6 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/archive/archivetest"
+	"github.com/seqkv/seqkv/internal/frontend"
+	"github.com/seqkv/seqkv/internal/frontend/resp"
+	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/seqkvtest"
 )
 
@@ -23,7 +28,12 @@ func TestPythonRecipes(t *testing.T) {
 			if err != nil && os.Getenv("SEQKV_REQUIRE_CLIENTS") == "" {
 				t.Skipf("%q: %v", requirement, err)
 			}
-			endpoint := seqkvtest.StartCluster(t).RESPEndpoint
+			gateway := frontend.NewGateway(security.Policy{})
+			gateway.SetDatabase(archivetest.OpenNode(t, seqkvtest.StartCluster(t)))
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			require.NoError(t, err)
+			defer resp.StartServer(listener, gateway).Close()
+			endpoint := listener.Addr().String()
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 			defer cancel()
 			command := exec.CommandContext(ctx, requirement[0], "-B", file)

@@ -4,6 +4,7 @@ import base64
 import json
 import random
 import re
+import threading
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime, timedelta, timezone
@@ -73,6 +74,27 @@ def drain_outbox(client: seqkv.Client, prefix: str, handle: Callable[[seqkv.Tran
             # Another worker may have handled the page.
             if all(failure.key != messages[0].key for failure in error.outcome.failures):
                 raise
+
+
+def return_expired_listings(client: seqkv.Client, stop: threading.Event) -> None:
+    """Gives each listing that expires back to its seller, exactly once, until `stop` is set."""
+
+    def return_items(tx: seqkv.Transaction, events: list[seqkv.Event]) -> None:
+        # Only an expiry has no ID.
+        for change in (change for event in events if not event.transaction_id for change in event.changes):
+            if change.previous is None or change.previous.value is None:
+                raise RuntimeError(f"{change.key!r} has expired without a previous value")
+            seller, _, item = change.previous.value.partition(b"/")
+            tx.put(b"player/%s/item/%s" % (seller, change.key.removeprefix(b"listing/")), item)
+
+    client.create_consumer("returns", "listing/", previous_values=True)
+    client.run_consumer("returns", return_items, stop=stop)
+
+
+def export_changes(client: seqkv.Client, send: Callable[[list[seqkv.Event]], None], stop: threading.Event) -> None:
+    """Passes each change of the players to `send`, in order for each key, until `stop` is set."""
+    client.create_consumer("analytics", "player/")
+    client.run_consumer("analytics", lambda _, events: send(events), max_changes=10_000, lease=60, stop=stop)
 
 
 def pay_refund(tx: seqkv.Transaction, message: bytes) -> None:
@@ -204,6 +226,34 @@ def sum_gold(client: seqkv.Client) -> int:
     """Returns the gold of all players at one version, however long the scan takes."""
     with client.open_snapshot() as snapshot:
         return sum(int(item.value or 0) for item in snapshot.scan_all("player/") if item.key.endswith(b"/gold"))
+
+
+def find_removals(client: seqkv.Client, player: str, since_microseconds: int) -> Iterator[seqkv.HistoryEntry]:
+    """Yields the transactions that deleted a key of `player` since a time, newest first."""
+    continue_version = 0
+    while True:
+        page = client.read_history(
+            f"player/{player}/", since_microseconds=since_microseconds, continue_version=continue_version
+        )
+        if page.last_missing_version:
+            raise LookupError(f"the archive lacks versions {page.first_missing_version} to {page.last_missing_version}")
+        yield from (entry for entry in page.entries if any(change.kind == "DELETE" for change in entry.event.changes))
+        if not (continue_version := page.continue_version):
+            return
+
+
+def return_item(client: seqkv.Client, ticket: str, player: str, item: str, time_microseconds: int) -> None:
+    """Gives `player` an item as it was at a past time, at most once for each `ticket`."""
+    key = f"player/{player}/item/{item}"
+    rows = list(client.scan_as_of(start=key, end=key + "\0", time_microseconds=time_microseconds))
+    if not rows:
+        raise LookupError(f"{key!r} was absent at {time_microseconds}")
+
+    def put_item(tx: seqkv.Transaction) -> None:
+        tx.require_absent(key)
+        tx.put(key, rows[0].value or b"", expire_time_microseconds=rows[0].expire_time_microseconds)
+
+    client.run_transaction(put_item, idempotency_key=f"ticket/{ticket}", label=f"ticket {ticket}")
 
 
 def parse_bytes(change: dict[str, Any], name: str) -> bytes:

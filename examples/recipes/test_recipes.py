@@ -1,7 +1,9 @@
 """python_test.go runs this file against a node. test/recipes_test.go covers undo_exploit."""
 
 import os
+import queue
 import random
+import threading
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -25,6 +27,18 @@ class RecipesTest(unittest.TestCase):
     def assert_condition_fails(self, function: Callable[[], None]) -> None:
         self.assertRaisesRegex(seqkv.OutcomeError, "CONDITION_FAILED", function)
 
+    def test_support_ticket(self) -> None:
+        key = "player/erin/item/sword"
+        put_time = self.client.run_transaction(lambda tx: tx.put(key, "iron")).commit_time_microseconds
+        loss = self.client.run_transaction(lambda tx: tx.delete(key), label="cleanup")
+        self.assertEqual([], list(self.client.scan_as_of(key, version=loss.version)))
+        (removal,) = recipes.find_removals(self.client, "erin", put_time)
+        self.assertEqual("cleanup", removal.event.label)
+        self.assertRaises(LookupError, recipes.return_item, self.client, "1", "erin", "sword", put_time - 1)
+        for _ in range(2):
+            recipes.return_item(self.client, "1", "erin", "sword", removal.event.commit_time_microseconds - 1)
+        self.assertEqual({key.encode(): b"iron"}, self.list_values("player/"))
+
     def test_trade_and_audit(self) -> None:
         self.client.run_transaction(lambda tx: tx.put("player/alice/item/sword", "iron"))
         self.client.run_transaction(lambda tx: tx.add("player/bob/gold", 100))
@@ -35,6 +49,23 @@ class RecipesTest(unittest.TestCase):
         expected = {b"player/alice/gold": b"30", b"player/bob/gold": b"70", b"player/bob/item/sword": b"iron"}
         self.assertEqual(expected, self.list_values("player/"))
         self.assertEqual(100, recipes.sum_gold(self.client))
+
+    def test_expired_listing_is_returned_and_exported(self) -> None:
+        self.client.create_consumer("returns", "listing/", previous_values=True)
+        self.client.create_consumer("analytics", "player/")
+        self.client.run_transaction(lambda tx: tx.put("listing/sword", "alice/iron", ttl=0.001))
+        stop, exported = threading.Event(), queue.Queue[list[seqkv.Event]]()
+        with ThreadPoolExecutor() as pool:
+            members = [
+                pool.submit(recipes.return_expired_listings, self.client, stop),
+                pool.submit(recipes.export_changes, self.client, exported.put, stop),
+            ]
+            try:
+                change = exported.get(timeout=60)[0].changes[0]
+            finally:
+                stop.set()
+        self.assertEqual([None, None], [member.exception() for member in members])
+        self.assertEqual((b"player/alice/item/sword", b"iron"), (change.key, change.value))
 
     def test_auction_bank_and_sale(self) -> None:
         def prepare(tx: seqkv.Transaction) -> None:

@@ -70,6 +70,8 @@ type Config struct {
 
 	// partBytes is the size after which a part of a base ends.
 	partBytes int
+	// fileBlocks is the number of blocks in a file of postings.
+	fileBlocks int
 }
 
 // Archiver copies the log of a cluster, and now and then a base, to an object store.
@@ -97,6 +99,7 @@ type Archiver struct {
 	catalogs      chan *catalog
 	fence         fenceState
 	writer        writerRegistration
+	indexer       *indexer
 
 	// trackInventory owns these fields while it runs.
 	hadBase bool
@@ -112,10 +115,12 @@ type Archiver struct {
 // NewArchiver returns an Archiver that does nothing until Run.
 func NewArchiver(cluster Cluster, objects objectstore.Store, config Config) *Archiver {
 	config.partBytes = cmp.Or(config.partBytes, defaultPartBytes)
+	config.fileBlocks = cmp.Or(config.fileBlocks, defaultFileBlocks)
 	a := &Archiver{
 		repository: repository{objects: objects}, config: config, cluster: cluster,
 		listingSignal: make(chan struct{}, 1), catalogs: make(chan *catalog),
 	}
+	a.indexer = newIndexer(a)
 	a.writer.repository, a.writer.now = &a.repository, func() int64 { return a.cluster.Now() }
 	return a
 }
@@ -149,6 +154,8 @@ func (a *Archiver) Run(ctx context.Context) error {
 	}
 	reporting.Go(func() { a.loadID(reportContext) })
 	reporting.Go(func() { a.acknowledgeFences(reportContext) })
+	start := *a.archived.Load()
+	reporting.Go(func() { a.indexer.run(reportContext, start) })
 	for {
 		err := a.runTasks(ctx)
 		if errors.Is(err, errObjectLost) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -251,12 +250,10 @@ func archiveThreeCommits(t *testing.T, objects objectstore.Store) (outcomes []*s
 }
 
 func readHistory(t *testing.T, objects objectstore.Store, prefix string, since int64) (ids []txn.ID, err error) {
-	query := HistoryQuery{Range: txn.PrefixRange([]byte(prefix)), Since: since, Until: math.MaxInt64}
-	err = ReadHistory(t.Context(), objects, query, func(Position) {},
-		func(event *txn.Event) error {
-			ids = append(ids, event.ID)
-			return nil
-		})
+	entries, err := readAllEntries(t, objects, txn.HistoryRequest{Prefix: []byte(prefix), Since: since, OldestFirst: true})
+	for _, entry := range entries {
+		ids = append(ids, entry.ID)
+	}
 	return ids, err
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -52,10 +51,10 @@ func TestSegmentsOfDiscardedHistoryAreNotJoined(t *testing.T) {
 		_, err := PlanRestore(t.Context(), a.objects, RestorePoint{Version: new(uint64(50))}, io.Discard)
 		require.ErrorIs(t, err, ErrDamaged)
 		var versions []uint64
-		err = ReadHistory(t.Context(), a.objects, HistoryQuery{Until: math.MaxInt64}, func(Position) {}, func(event *txn.Event) error {
-			versions = append(versions, event.Version)
-			return nil
-		})
+		entries, err := readAllEntries(t, a.objects, txn.HistoryRequest{OldestFirst: true})
+		for _, entry := range entries {
+			versions = append(versions, entry.Version)
+		}
 		require.ErrorIs(t, err, ErrDamaged)
 		require.Len(t, versions, discardedCount+4)
 		require.IsIncreasing(t, versions)

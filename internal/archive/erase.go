@@ -22,8 +22,8 @@ const (
 	maxRewriteAttempts = 4
 )
 
-// rowDirectories have the objects with rows.
-var rowDirectories = []string{baseDirectory, logDirectory}
+// rowDirectories have the objects with rows or their keys.
+var rowDirectories = []string{baseDirectory, logDirectory, postingDirectory}
 
 // ErrArchiveMissing is the error of an Eraser whose location no longer has the archive that it opened.
 var ErrArchiveMissing = errors.New("the archive was unmounted, moved or replaced during the erasure")
@@ -98,8 +98,8 @@ func (e *Eraser) ExtendLog(ctx context.Context, cluster Cluster, sequence uint64
 	return err
 }
 
-// EraseRows removes what was written to ranges before version, and returns the number of objects that had any. ranges
-// are bounded, disjoint and sorted. It goes on past an object that it cannot read or replace, and then returns an error.
+// EraseRows removes what was written to ranges before version, and returns the number of segments and parts that had any.
+// ranges are bounded, disjoint and sorted. It goes on past an object that it cannot read or replace, and then returns an error.
 func (e *Eraser) EraseRows(
 	ctx context.Context, ranges []txn.Range, version uint64, progressOutput io.Writer,
 ) (rewrittenCount int, err error) {
@@ -109,6 +109,7 @@ func (e *Eraser) EraseRows(
 	ctx = objectstore.WithWriteTracker(ctx, writer)
 	filter, isClean := rowFilter{ranges: ranges, version: version}, map[string]bool{}
 	// The retention may have deleted an object that is absent, but only a later listing shows that.
+	var firstListing []string
 	for pass := 1; ; pass++ {
 		var names []string
 		for _, directory := range rowDirectories {
@@ -121,7 +122,13 @@ func (e *Eraser) EraseRows(
 		if err := e.checkID(ctx); err != nil {
 			return rewrittenCount, err
 		}
-		isDone := func(name string) bool { return isClean[name] || !filter.mayMatch(name) }
+		if pass == 1 {
+			firstListing = slices.Sorted(slices.Values(names))
+		}
+		isDone := func(name string) bool {
+			// The indexer has filtered the files that it has written since the fence, and replaces them all the time.
+			return isClean[name] || !filter.mayMatch(name) || (isPostingFile(name) && !hasName(firstListing, name))
+		}
 		names = slices.DeleteFunc(names, isDone)
 		count, err := e.rewriteObjects(ctx, names, filter, isClean, progressOutput)
 		rewrittenCount, progressOutput = rewrittenCount+count, io.Discard
@@ -167,7 +174,7 @@ func (e *Eraser) rewriteObjects(
 		return r, nil
 	}, func(name string, r result) error {
 		advance(1)
-		if isClean[name] = r.err == nil; r.err == nil && r.isRewritten {
+		if isClean[name] = r.err == nil; r.err == nil && r.isRewritten && !isPostingFile(name) {
 			rewrittenCount++
 		} else if r.err != nil && !errors.Is(r.err, fs.ErrNotExist) {
 			failures = append(failures, r.err)
@@ -211,6 +218,9 @@ func (e *Eraser) rewriteObject(ctx context.Context, name string, filter rowFilte
 	for _, record := range kept {
 		records = txn.AppendBytes(records, record)
 	}
-	data := source.encodeObject(name, records)
+	data, err := source.reencodeObject(name, recorder.lastData, records)
+	if err != nil {
+		return false, newDamageError(name, err)
+	}
 	return true, recordWrite(name, data, recorder.Replace(ctx, name, recorder.lastData, data))
 }

@@ -72,6 +72,7 @@ func (a *Archiver) trackInventory(ctx context.Context) error {
 			damage = c.damage.Error()
 			slog.Error("the archive has a damaged base", "error", damage)
 		}
+		a.indexer.offerCatalog(c)
 		select {
 		case a.catalogs <- c:
 		default:

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/archive/seekable"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -133,9 +134,11 @@ func TestHistoryHasClusterTimeBelowClusterVersion5(t *testing.T) {
 	}}
 	var commitTimes []int64
 	require.NoError(t, store.StreamChangeBatches(t.Context(), history, 0, func(batch *pb.ChangeBatch) error {
-		return visitChanges(batch, txn.Range{}, func(event *txn.Event) error {
+		records, _ := appendMessage(nil, batch)
+		return visitFrameEvents(seekable.Frame{}, records, func(archived archivedEvent) error {
+			event, err := archived.decodeCopy()
 			commitTimes = append(commitTimes, event.CommitTime)
-			return nil
+			return err
 		})
 	}))
 	require.Equal(t, []int64{1020}, commitTimes)

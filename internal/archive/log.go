@@ -103,7 +103,7 @@ func (a *Archiver) cutSegments(
 			continue
 		}
 		queued, content := queuedSegment{segment: current, data: make(chan []byte, 1), done: make(chan struct{})}, records
-		go func() { queued.data <- a.encodeObject(queued.getName(), content) }()
+		go func() { queued.data <- a.encodeSegment(queued.getName(), content) }()
 		segments <- queued
 		previousDone, writerIdle = queued.done, nil
 		current.start, records, due = current.end, make([]byte, 0, len(records)*9/8), nil
@@ -138,6 +138,7 @@ func (a *Archiver) writeSegments(
 			if err = a.writeSegment(ctx, queued.segment, <-queued.data); err != nil {
 				stop()
 			} else {
+				a.indexer.offerSegment(queued.segment)
 				onWritten(queued.end)
 			}
 		}

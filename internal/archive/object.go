@@ -15,12 +15,14 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
+	"github.com/seqkv/seqkv/internal/archive/seekable"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // An object of an archive is objectPreamble and zstd frames, each with a checksum. They have
 // records, each with a uvarint length. The first is the cluster ID and the name of the object.
+// A seekable object has a table of its frames before them.
 
 const (
 	objectPreamble = "seqkvarc\x01"
@@ -115,24 +117,45 @@ func decodeObject(data []byte) (label, records []byte, err error) {
 	if !hasPreamble || len(compressed) == 0 {
 		return nil, nil, fmt.Errorf("it starts with %.9q, expected %q and a frame", data, objectPreamble)
 	}
-	content, err := getDecompressor().DecodeAll(compressed, make([]byte, 0, min(len(compressed)*expectedExpansion, 2*defaultPartBytes)))
-	if err != nil {
-		return nil, nil, err
+	content, previousLength := make([]byte, 0, min(len(compressed)*expectedExpansion, 2*defaultPartBytes)), 0
+	for _, frame := range seekable.SplitFrames(compressed) {
+		// The decoder would grow the buffer by only one frame at a time.
+		content, previousLength = slices.Grow(content, 2*(len(content)-previousLength)), len(content)
+		if content, err = getDecompressor().DecodeAll(frame, content); err != nil {
+			return nil, nil, err
+		} else if len(content) > maxObjectBytes {
+			return nil, nil, fmt.Errorf("it has more than %d bytes", maxObjectBytes)
+		}
 	}
 	reader := txn.NewReader(content)
 	label = reader.ReadBytes()
+	if seekable.GetTableBytes(compressed) > 0 {
+		// The checksums of the frames do not reveal the loss of the last ones.
+		frames := seekable.ParseTable(compressed, label)
+		if last := len(frames) - 1; last < 0 || frames[last].Offset+frames[last].Length != int64(len(compressed)) ||
+			slices.ContainsFunc(frames, func(frame seekable.Frame) bool { return !frame.Matches(compressed[frame.Offset:][:frame.Length]) }) {
+			return nil, nil, errors.New("its table does not match its frames")
+		}
+	}
 	return label, content[len(content)-reader.Len():], nil
 }
 
 // getRecords passes each record of an object to visit, whose error counts as damage.
 func (r *repository) getRecords(ctx context.Context, name string, visit func(record []byte) error) error {
-	label, records, err := loadObject(ctx, r.objects, name)
+	records, err := r.loadContent(ctx, name)
 	if err != nil {
 		return err
-	} else if !bytes.Equal(label, r.getLabel(name)) {
-		return newDamageError(name, fmt.Errorf("it was written as %.200q", label))
 	}
 	return visitRecords(name, records, visit)
+}
+
+// loadContent returns the encoded records of an object.
+func (r *repository) loadContent(ctx context.Context, name string) ([]byte, error) {
+	label, records, err := loadObject(ctx, r.objects, name)
+	if err == nil && !bytes.Equal(label, r.getLabel(name)) {
+		return nil, newDamageError(name, fmt.Errorf("it was written as %.200q", label))
+	}
+	return records, err
 }
 
 // loadRecords returns the records of an object.
@@ -172,6 +195,13 @@ func (r *repository) getJSON(ctx context.Context, name string, value any) error 
 func visitInOrder[Key, Value any](
 	ctx context.Context, keys []Key, load func(context.Context, Key) (Value, error), visit func(Key, Value) error,
 ) error {
+	return visitInOrderBy(ctx, keys, getPrefetchCount(), load, visit)
+}
+
+// visitInOrderBy is visitInOrder for concurrency keys at a time.
+func visitInOrderBy[Key, Value any](
+	ctx context.Context, keys []Key, concurrency int, load func(context.Context, Key) (Value, error), visit func(Key, Value) error,
+) error {
 	type result struct {
 		value Value
 		err   error
@@ -180,7 +210,7 @@ func visitInOrder[Key, Value any](
 	defer cancel()
 	var pending []chan result
 	for index, key := range keys {
-		for len(pending) < min(getPrefetchCount(), len(keys)-index) {
+		for len(pending) < min(concurrency, len(keys)-index) {
 			next, loaded := keys[index+len(pending)], make(chan result, 1)
 			pending = append(pending, loaded)
 			go func() {

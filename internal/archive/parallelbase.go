@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/seqkv/seqkv/internal/archive/seekable"
 	"github.com/seqkv/seqkv/internal/clustercopy"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/timing"
@@ -35,7 +36,7 @@ type partSummary struct {
 type partBuilder struct {
 	partSummary
 	name      string
-	object    []byte
+	frames    *seekable.Builder
 	byteCount int64
 }
 
@@ -90,7 +91,7 @@ func (a *Archiver) writePendingParts(ctx context.Context, base *manifest) error 
 
 func (w *baseWriter) newPart() *partBuilder {
 	name := path.Join(w.base.Directory, partPrefix+rand.Text())
-	return &partBuilder{name: name, object: w.archiver.encodeObject(name, nil)}
+	return &partBuilder{name: name, frames: w.archiver.newFrames(name)}
 }
 
 // addPage adds page to part, and reports whether that is full.
@@ -98,7 +99,8 @@ func (w *baseWriter) addPage(part *partBuilder, page *clustercopy.Page) bool {
 	if part.FirstKey == nil {
 		part.FirstKey = bytes.Clone(page.FirstKey)
 	}
-	part.object, part.byteCount = append(part.object, page.Frame...), part.byteCount+page.ByteCount
+	part.frames.Add(page.FirstKey, 0, page.Frame)
+	part.byteCount += page.ByteCount
 	if part.HasOutcomes = page.OutcomeCount > 0; !part.HasOutcomes {
 		part.LastKey, part.RowBytes = bytes.Clone(page.LastKey), part.byteCount
 		part.MaxExpireTime = max(part.MaxExpireTime, page.MaxExpireTime)
@@ -109,14 +111,15 @@ func (w *baseWriter) addPage(part *partBuilder, page *clustercopy.Page) bool {
 // putPart repeats the write of part unless an erasure has completed since the snapshot.
 func (w *baseWriter) putPart(ctx context.Context, part *partBuilder) error {
 	var fenceErr error
+	object := w.archiver.finishFrames(part.name, part.frames)
+	part.frames = nil
 	err := retry(ctx, "write a part of the base", func() error {
-		err := w.archiver.putRows(ctx, part.name, part.object, w.snapshot.Version, w.base.Start.Time)
+		err := w.archiver.putRows(ctx, part.name, object, w.snapshot.Version, w.base.Start.Time)
 		if errors.Is(err, errFenced) {
 			fenceErr, err = err, nil
 		}
 		return err
 	})
-	part.object = nil
 	w.reportProgress(part.byteCount)
 	return errors.Join(err, fenceErr)
 }

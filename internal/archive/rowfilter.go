@@ -22,6 +22,8 @@ type rowFilter struct {
 func (f rowFilter) mayMatch(name string) bool {
 	if s, isSegment := parseSegmentName(name); isSegment {
 		return s.start.Version < f.version
+	} else if run, isPostings := parsePostingFileName(name); isPostings {
+		return run.start.Version < f.version
 	}
 	return strings.HasPrefix(name, baseDirectory+"/") && strings.HasPrefix(path.Base(name), partPrefix)
 }
@@ -53,6 +55,9 @@ func (f rowFilter) findRange(key []byte) *txn.Range {
 
 // filterRecord returns a record of the object with name without what f selects, or nil if that is nothing.
 func (f rowFilter) filterRecord(name string, record []byte) (filtered []byte, err error) {
+	if isPostingFile(name) {
+		return f.filterPostings(name, record)
+	}
 	var message interface{ MarshalVT() ([]byte, error) }
 	isChanged := false
 	if strings.HasPrefix(name, logDirectory) {

@@ -26,12 +26,13 @@ var (
 // The shape of the archive is that of trade at 60,000 tx/s.
 const (
 	tradePartPlayers       = 14_000
+	tradePagePlayers       = 875
 	tradeBatchVersions     = 100
 	tradeSegmentBatches    = 180
 	tradeBatchMicroseconds = 1667
 )
 
-// TestWriteTradeArchive is the input of scripts/bench-bulk.sh. Its players are drawn uniformly, so that few writes fold.
+// TestWriteTradeArchive is the input of scripts/bench-bulk.sh and scripts/bench-history-index.sh. Its players are drawn uniformly, so that few writes fold.
 func TestWriteTradeArchive(t *testing.T) {
 	if *tradeArchiveDirectory == "" {
 		t.Skip("it needs -trade-archive")
@@ -53,12 +54,16 @@ func TestWriteTradeArchive(t *testing.T) {
 		name := path.Join(base.Directory, partPrefix+"A"+string([]byte{byte('A' + len(base.Parts)/26%26), byte('A' + len(base.Parts)%26)}))
 		base.Parts = append(base.Parts, name)
 		writes.Go(func() error {
-			page := &pb.Dump{Version: 1}
-			workload.GenerateRows(first, min(first+tradePartPlayers, *tradePlayerCount), func(key, value []byte) {
-				page.Rows = append(page.Rows, &pb.Row{Key: key, Value: value, Version: 1})
-			})
-			records, _ := appendMessage(nil, page)
-			return r.putRecords(t.Context(), name, records)
+			frames := r.newFrames(name)
+			for start, end := first, min(first+tradePartPlayers, *tradePlayerCount); start < end; start += tradePagePlayers {
+				page := &pb.Dump{Version: 1}
+				workload.GenerateRows(start, min(start+tradePagePlayers, end), func(key, value []byte) {
+					page.Rows = append(page.Rows, &pb.Row{Key: key, Value: value, Version: 1})
+				})
+				record, _ := appendMessage(nil, page)
+				addFrame(frames, page.Rows[0].Key, 0, record)
+			}
+			return r.putObject(t.Context(), name, r.finishFrames(name, frames))
 		})
 	}
 	require.LessOrEqual(t, len(base.Parts), 26*26, "the names of the parts repeat")
@@ -68,7 +73,8 @@ func TestWriteTradeArchive(t *testing.T) {
 			for index := first; index < first+tradeSegmentBatches; index++ {
 				records, _ = appendMessage(records, drawTradeBatch(getPosition(index+1)))
 			}
-			return r.putRecords(t.Context(), segment{getPosition(first), getPosition(first + tradeSegmentBatches)}.getName(), records)
+			name := segment{getPosition(first), getPosition(first + tradeSegmentBatches)}.getName()
+			return r.putObject(t.Context(), name, r.encodeSegment(name, records))
 		})
 	}
 	require.NoError(t, writes.Wait())

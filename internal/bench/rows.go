@@ -20,6 +20,11 @@ type RowResult struct {
 	GivenUpCount int64 `json:"given_up"`
 	// MedianP50 is the p50 of the median second.
 	MedianP50 float64 `json:"median_p50_ms"`
+	// P99, LongestFirstAttempt, Longest and SlowCount cover the whole range.
+	P99                 float64 `json:"p99_ms"`
+	LongestFirstAttempt float64 `json:"longest_first_attempt_ms"`
+	Longest             float64 `json:"longest_stall_ms"`
+	SlowCount           int64   `json:"over_100ms"`
 	loadgen.WorstPeriod
 	// Ratio and OnlineRatio divide the fields of WorstPeriod by WorstP99 of the baseline. They are zero without a
 	// baseline, or if either p99 is a failure.
@@ -63,11 +68,14 @@ func (r *Recording) GetRows(ranges []string, baseline string) (rows []RowResult,
 }
 
 func summarizeRow(intervals loadgen.Intervals) RowResult {
-	total := intervals.Merge().Latencies
+	merged := intervals.Merge()
+	total := merged.Latencies
 	row := RowResult{
 		RefusedCount: total.RefusedCount, GivenUpCount: total.GivenUpCount,
 		ErrorCount:  total.FailedCount - total.RefusedCount - total.GivenUpCount,
 		WorstPeriod: intervals.GetWorstPeriod(),
+		P99:         loadgen.ToMilliseconds(total.GetQuantile(0.99)), Longest: loadgen.ToMilliseconds(total.Longest),
+		LongestFirstAttempt: loadgen.ToMilliseconds(merged.LongestFirstAttempt), SlowCount: merged.SlowCount,
 	}
 	var medians []float64
 	for index, interval := range intervals {
@@ -93,12 +101,13 @@ func (r *Report) writeRows(table io.Writer) {
 			return fmt.Sprintf("%s (%.2fx)", loadgen.FormatLatency(p99), ratio)
 		}
 	}
-	fmt.Fprintln(table,
-		"row\tseconds\trefused\terror or unknown\tgiven up\tmedian p50\tworst 10 s p99\tof players already online")
+	fmt.Fprintln(table, "row\tseconds\trefused\terror or unknown\tgiven up\tmedian p50\tp99\tworst 10 s p99\t"+
+		"of players already online\tlongest first attempt\tlongest\tover 100 ms")
 	for _, row := range r.Rows {
-		fmt.Fprintf(table, "%s\t%d-%d\t%d\t%d\t%d\t%s\t%s\t%s\n", row.Name, row.FirstSecond, row.EndSecond,
-			row.RefusedCount, row.ErrorCount, row.GivenUpCount, loadgen.FormatLatency(row.MedianP50),
-			formatP99(row.WorstP99, row.Ratio), formatP99(row.WorstOnlineP99, row.OnlineRatio))
+		fmt.Fprintf(table, "%s\t%d-%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%.0f ms\t%.0f ms\t%d\n", row.Name, row.FirstSecond,
+			row.EndSecond, row.RefusedCount, row.ErrorCount, row.GivenUpCount, loadgen.FormatLatency(row.MedianP50),
+			loadgen.FormatLatency(row.P99), formatP99(row.WorstP99, row.Ratio),
+			formatP99(row.WorstOnlineP99, row.OnlineRatio), row.LongestFirstAttempt, row.Longest, row.SlowCount)
 	}
 	fmt.Fprintln(table)
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/mem"
@@ -15,6 +16,7 @@ import (
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/client"
 	"github.com/seqkv/seqkv/internal/frontend/convert"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -29,6 +31,13 @@ type stockLink struct {
 
 // windowBytes is a fixed flow control window. To tune it, grpc-go would send a ping after each response.
 const windowBytes = 1 << 20
+
+// reconnectParameters are those that docs/api.md recommends. By default, a channel that has found its node restarting
+// fails all calls for 1 s.
+var reconnectParameters = grpc.ConnectParams{
+	Backoff:           backoff.Config{BaseDelay: timing.MinResponseTimeout, Multiplier: 1.6, Jitter: 0.2, MaxDelay: timing.MaxRetryDelay},
+	MinConnectTimeout: timing.CallTimeout,
+}
 
 // dialRaw gives the load generator the system calls that it has with the other transports. Ordinary ones
 // wake the runtime's monitor thread in a process that is otherwise idle; see journal/wake-ups.md.
@@ -63,6 +72,7 @@ func newStockLink(address string, config client.Config) client.Link {
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithNoProxy(),
+		grpc.WithConnectParams(reconnectParameters),
 		grpc.WithDefaultCallOptions(
 			grpc.ForceCodecV2(generatedCodec{}), grpc.MaxCallRecvMsgSize(client.MaxResponseBytes)),
 	)

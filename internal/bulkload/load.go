@@ -59,6 +59,8 @@ func Run(ctx context.Context, cluster *client.Client, source *Source, options Op
 		return Result{}, err
 	} else if err := CheckSupport(status); err != nil {
 		return Result{}, err
+	} else if err := store.CheckNoPeer(status.State, "a bulk load"); err != nil {
+		return Result{}, err
 	}
 	l := &loader{cluster: cluster, Stager: NewStager(cluster.GetEndpoint(), GetStoreAddresses(status), source, options)}
 	load, err := l.joinLoad(ctx, status.State.BulkLoad)

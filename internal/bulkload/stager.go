@@ -54,7 +54,9 @@ type Options struct {
 	// Concurrency is DefaultConcurrency if it is zero.
 	Concurrency int
 	Part        Part
-	// AllowsFeeds lets a load begin while a watch or an archiver is connected.
+	// AllowsFeeds lets a load begin while a watch or an archiver is connected. It is off by default because the log
+	// lacks the loaded rows, which ends the watches of their range and gives the archive a gap. Set it for a migration
+	// into a live cluster. See journal/bulk-loads.md.
 	AllowsFeeds bool
 	// Progress gets lines or a bar with Description.
 	Progress    io.Writer

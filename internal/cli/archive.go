@@ -1,8 +1,8 @@
 package cli
 
 import (
-	"cmp"
-	"os"
+	"context"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,11 +50,7 @@ func openObjectStore(flagName, location string, options objectstore.BucketOption
 	if location == "" {
 		return nil, newUsageError("--%s requires a directory or a URL", flagName)
 	}
-	options.Endpoint = cmp.Or(options.Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
-	options.Region, options.Profile = cmp.Or(options.Region, os.Getenv("AWS_REGION")), os.Getenv("AWS_PROFILE")
-	options.AccessKeyID, options.SecretAccessKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
-	options.SessionToken = os.Getenv("AWS_SESSION_TOKEN")
-	objects, err := objectstore.Open(location, options)
+	objects, err := objectstore.Open(location, options.WithEnvironment())
 	if err != nil {
 		return nil, newUsageError("--%s: %w", flagName, err)
 	}
@@ -112,7 +108,31 @@ func newArchiveCommand(app *application) *cobra.Command {
 			return err
 		}
 		defer stopAdmin()
-		return archiver.Run(command.Context())
+		ctx, stopReports := context.WithCancel(command.Context())
+		var reports sync.WaitGroup
+		reports.Go(func() { archiver.RunLagReports(ctx, source) })
+		defer func() { stopReports(); reports.Wait() }()
+		return archiver.Run(ctx)
+	}
+	command.AddCommand(newArchiveIndexCommand())
+	return command
+}
+
+func newArchiveIndexCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "index --to DIRECTORY_OR_URL",
+		Short: "Build the history index of an archive",
+		Long:  "Build the index that 'seqkv history' uses, without a cluster. A running archiver does so by itself.",
+		Args:  cobra.NoArgs,
+	}
+	destination := addLocationFlags(command, "to")
+	isRebuild := command.Flags().Bool("rebuild", false, "delete the existing index first")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		objects, err := destination.openStore()
+		if err != nil {
+			return err
+		}
+		return archive.BuildIndex(command.Context(), objects, *isRebuild, command.ErrOrStderr())
 	}
 	return command
 }

@@ -103,9 +103,7 @@ The file appears under its name only when it is complete.`,
 	storeFlags := app.addStoreClientFlags(command)
 	path := command.Flags().StringP("output", "o", "", "file to write, or - for standard output")
 	getRate := addMaxRateFlag(command, "32 for every three stores")
-	// It is hidden like the command standby.
-	command.Flags().BoolVar(&storeFlags.acceptsLag, "accept-lag", false, "allow a standby, whose backup lacks its lag")
-	_ = command.Flags().MarkHidden("accept-lag")
+	command.Flags().BoolVar(&storeFlags.acceptsLag, "accept-lag", false, "allow a standby cluster, which may miss the latest commits")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *path == "" {
 			return newUsageError("--output is required")

@@ -153,7 +153,7 @@ They are from one snapshot. The export fails if that expires, unless --allow-inc
 		Args:    cobra.MaximumNArgs(1),
 	}
 	flags := command.Flags()
-	client := app.addConnectionFlags(flags)
+	client := app.addConnectionFlags(flags).addLagFlags(command)
 	var options bulk.ExportOptions
 	flags.IntVar(&options.Concurrency, "concurrency", 1, "scans in flight; only 1 keeps the key order")
 	flags.BoolVar(&options.AllowInconsistent, "allow-inconsistent", false,

@@ -21,6 +21,8 @@ type clientFlags struct {
 	token     string
 	tokenFile string
 	isJSON    bool
+	// lag is nil for a command that a standby cannot serve.
+	lag *lagFlags
 }
 
 // session is one run of a client command.
@@ -48,9 +50,25 @@ func (app *application) addConnectionFlags(flags *pflag.FlagSet) *clientFlags {
 
 // runSession connects to a node and calls run.
 func (f *clientFlags) runSession(command *cobra.Command, run func(context.Context, *session) error) error {
-	token, err := f.loadToken(command.Flags())
+	connect := f.dialNode
+	if f.lag != nil && f.lag.isAccepted {
+		connect = f.openLaggingNode
+	} else if f.lag != nil && isOnCommandLine(command.Flags(), "stores") {
+		return newUsageError("--stores requires --accept-lag; for a fresh read, set --endpoint to a node")
+	}
+	db, err := connect(command)
 	if err != nil {
 		return err
+	}
+	defer db.Close()
+	return run(command.Context(),
+		&session{db: db, stdout: command.OutOrStdout(), stderr: command.ErrOrStderr(), isJSON: f.isJSON})
+}
+
+func (f *clientFlags) dialNode(command *cobra.Command) (*seqkv.DB, error) {
+	token, err := f.loadToken(command.Flags())
+	if err != nil {
+		return nil, err
 	}
 	config := seqkv.DialConfig{
 		Endpoints: f.endpoints, TLSDirectory: f.app.tlsDirectory, Token: token, Insecure: f.app.insecure,
@@ -58,17 +76,13 @@ func (f *clientFlags) runSession(command *cobra.Command, run func(context.Contex
 	db, err := seqkv.DialWithConfig(command.Context(), config)
 	switch {
 	case errors.Is(err, syscall.ECONNREFUSED):
-		return fmt.Errorf("%w\nSet --endpoint to a running node, or start a local cluster with 'seqkv dev'", err)
+		return nil, fmt.Errorf("%w\nSet --endpoint to a running node, or start a local cluster with 'seqkv dev'", err)
 	case errors.Is(err, seqkv.ErrUnavailable) && config.TLSDirectory == "":
-		return fmt.Errorf("%w\nIf the node uses TLS, set --tls-dir", err)
+		return nil, fmt.Errorf("%w\nIf the node uses TLS, set --tls-dir", err)
 	case errors.Is(err, seqkv.ErrUnauthenticated):
-		return seqkv.ErrUnauthenticated.Withf("missing or unknown token; set SEQKV_TOKEN or --token-file")
-	case err != nil:
-		return err
+		return nil, seqkv.ErrUnauthenticated.Withf("missing or unknown token; set SEQKV_TOKEN or --token-file")
 	}
-	defer db.Close()
-	return run(command.Context(),
-		&session{db: db, stdout: command.OutOrStdout(), stderr: command.ErrOrStderr(), isJSON: f.isJSON})
+	return db, err
 }
 
 // readInput returns the content of the file at path, or of standard input for "-".

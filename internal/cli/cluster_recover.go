@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -86,11 +87,14 @@ func (c *clusterCommand) waitForCommit(ctx context.Context, operator *bundled.Op
 	for {
 		db, err := seqkv.Open(ctx, config)
 		if err == nil {
-			err = commitAndReadBack(ctx, db, operator)
+			err = commitAndReadBack(ctx, db, operator, config.AcceptLag)
 			_ = db.Close()
 		}
-		if err == nil {
+		// A standby that refuses even reads with a lag is copying, and so has no shard to read.
+		if isStandby := errors.Is(err, seqkv.ErrStandby); err == nil || (isStandby && config.AcceptLag) {
 			return nil
+		} else if isStandby {
+			config.AcceptLag = true
 		} else if ctx.Err() == nil || lastErr == nil {
 			lastErr = err
 		}
@@ -102,10 +106,12 @@ func (c *clusterCommand) waitForCommit(ctx context.Context, operator *bundled.Op
 }
 
 // commitAndReadBack aborts a new transaction ID. That takes a queue partition, the sequencer and a committed batch,
-// and changes no key. It then reads each shard at a snapshot that includes that batch.
-func commitAndReadBack(ctx context.Context, db *seqkv.DB, operator *bundled.Operator) error {
-	if _, err := db.GetOutcome(ctx, db.NewID()); err != nil {
-		return err
+// and changes no key. It then reads each shard at a snapshot that includes that batch. A standby is only read.
+func commitAndReadBack(ctx context.Context, db *seqkv.DB, operator *bundled.Operator, isStandby bool) error {
+	if !isStandby {
+		if _, err := db.GetOutcome(ctx, db.NewID()); err != nil {
+			return err
+		}
 	}
 	description, err := operator.Describe(ctx)
 	if err != nil {

@@ -67,15 +67,15 @@ command that restarts it. The same --dir keeps its data and addresses.`,
 		"first keys of the second and later shards of a new cluster")
 	options.StoreMemoryBytes = devStoreMemoryBytes
 	flags.Var((*mebibytes)(&options.StoreMemoryBytes), "store-memory-mib", "memory budget of each store")
-	// It is hidden like the command standby.
 	hasStandby := flags.Bool("standby", false, "also run a standby cluster in DIR/standby, and give the nodes both clusters")
-	_ = flags.MarkHidden("standby")
+	hasArchive := flags.Bool("archive", false, "also run an archiver to DIR/archive, and give the nodes that archive")
+	command.MarkFlagsMutuallyExclusive("archive", "standby")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !flags.Changed("base-port") && options.Directory != "" && devcluster.Exists(options.Directory) {
 			options.BasePort = 0
 		}
 		options.TLSDirectory = app.tlsDirectory
-		return runDevCluster(command.Context(), options, *hasStandby, command.OutOrStdout())
+		return app.runDevCluster(command.Context(), options, *hasStandby, *hasArchive, command.OutOrStdout())
 	}
 	return command
 }
@@ -96,7 +96,9 @@ func addLayoutFlags(flags *pflag.FlagSet, options *devcluster.Options) {
 		"extra argument of each store, such as --store-flag=--lease-duration=1s")
 }
 
-func runDevCluster(ctx context.Context, options devcluster.Options, hasStandby bool, output io.Writer) (err error) {
+func (app *application) runDevCluster(
+	ctx context.Context, options devcluster.Options, hasStandby, hasArchive bool, output io.Writer,
+) (err error) {
 	if options.Binary, err = os.Executable(); err != nil {
 		return err
 	}
@@ -124,6 +126,10 @@ func runDevCluster(ctx context.Context, options devcluster.Options, hasStandby b
 		}
 		defer stopStandby()
 	}
+	stopArchiver := func() {}
+	if hasArchive {
+		stopArchiver = app.addDevArchive(ctx, &options)
+	}
 	cluster, err := devcluster.New(options)
 	if errors.Is(err, devcluster.ErrPortInUse) {
 		return fmt.Errorf("%w; stop the program that uses it, or choose another --base-port or --dir", err)
@@ -132,6 +138,7 @@ func runDevCluster(ctx context.Context, options devcluster.Options, hasStandby b
 		return err
 	}
 	defer cluster.Stop()
+	defer stopArchiver()
 	if err := cluster.Start(ctx); err != nil {
 		if ctx.Err() != nil {
 			return nil

@@ -12,6 +12,9 @@ import (
 	"github.com/seqkv/seqkv/internal/standby"
 )
 
+// standbyPortOffset is the base port of the second cluster minus that of the first.
+const standbyPortOffset = 200
+
 // startDevStandby starts the stores of a second cluster, and changes options so that the first one becomes its primary.
 func startDevStandby(ctx context.Context, options *devcluster.Options, output io.Writer) (stop func(), err error) {
 	if options.Backend != devcluster.BackendBundled {
@@ -19,7 +22,9 @@ func startDevStandby(ctx context.Context, options *devcluster.Options, output io
 	}
 	standbyOptions := *options
 	standbyOptions.Directory = filepath.Join(options.Directory, "standby")
-	standbyOptions.NodeCount, standbyOptions.BasePort = 0, 0
+	if standbyOptions.NodeCount = 0; options.BasePort != 0 {
+		standbyOptions.BasePort += standbyPortOffset
+	}
 	cluster, err := devcluster.Start(ctx, standbyOptions)
 	if err != nil {
 		return nil, err

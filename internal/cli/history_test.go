@@ -79,6 +79,37 @@ func TestHistorySelectsTransactionAndPeriod(t *testing.T) {
 	}
 }
 
+func TestHistoryPrintsPreviousValuesAndPastRows(t *testing.T) {
+	cluster, directory := seqkvtest.StartCluster(t), t.TempDir()
+	startCommand(t, io.Discard, "archive", "--to", directory, "--endpoint", cluster.Endpoint)
+	waitUntilArchived(t, directory, 0)
+	first := putKeys(t, cluster.DB, "alice/sword", "alice/shield")
+	code, _, stderr := runWithInput(t.Context(), "label \"trade\\n1\"\ndelete-range alice/sw alice/sx\nput bob/sword value",
+		"txn", "--endpoint", cluster.Endpoint)
+	require.Zero(t, code, stderr)
+	waitUntilArchived(t, directory, 2)
+	runHistory := func(arguments ...string) string {
+		code, stdout, stderr := runWithInput(t.Context(), "", append([]string{"history", "--from", directory}, arguments...)...)
+		require.Zero(t, code, stderr)
+		return stdout
+	}
+	for range 2 {
+		require.Regexp(t, `^version=2 .* label="trade\\n1"\n  delete\talice/sword\n    previous\tvalue\n`+
+			`  delete-range\talice/sw\talice/sx\n  other-key\tbob/sword\n$`, runHistory("alice/", "--newest-first", "--limit", "1"))
+		require.Contains(t, runHistory("--key", "bob/sword", "--json"),
+			`"changes":[{"key":"bob/sword","previous":{"exists":false},"value":"value"}]`)
+		require.NotContains(t, runHistory(""), "previous")
+		require.Equal(t, "alice/shield\tvalue\nalice/sword\tvalue\n",
+			runHistory("alice/", "--as-of", time.UnixMicro(first.CommitTime).Format(time.RFC3339Nano)))
+		require.Equal(t, "alice/shield\tvalue\n", runHistory("alice/", "--as-of", "2"))
+		code, _, stderr = runWithInput(t.Context(), "", "archive", "index", "--to", directory, "--rebuild")
+		require.Zero(t, code, stderr)
+	}
+	code, _, stderr = runWithInput(t.Context(), "", "history", "alice/", "--endpoint", cluster.Endpoint)
+	require.NotZero(t, code)
+	require.Contains(t, stderr, "the node has no archive")
+}
+
 func TestWatchPrintsProgressMarks(t *testing.T) {
 	cluster := seqkvtest.StartCluster(t)
 	reader, writer := io.Pipe()

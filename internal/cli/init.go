@@ -41,8 +41,12 @@ If there is a cluster already, it changes nothing; use 'seqkv cluster' to change
 	flags.Uint32Var(&layout.ReplicaCount, "replicas", 3, "copies of each shard and queue partition: 3 or 5")
 	flags.Uint32Var(&layout.PartitionCount, "queue-partitions", 0,
 		"Raft groups that hold the queue (default: as few as the load needs)")
+	// A dedicated log lowers the latency of commits. It is off by default because its stores hold no shards. Turn it
+	// on from about 12 stores. See journal/scale-out.md.
 	flags.BoolVar(&layout.HasDedicatedLog, "dedicated-log", false,
 		"reserve the first --replicas stores for the commit log, which lowers latency in a large cluster")
+	// Manual placement avoids the cost of unplanned moves. It is off by default because the stores then fill unevenly.
+	// Turn it on for a fixed layout, as in a benchmark. See journal/automatic-placement.md.
 	flags.BoolVar(&layout.IsManual, "manual-placement", false, "split, merge and rebalance shards only by command")
 	splitKeys := flags.StringSlice("split-keys", nil,
 		"first key of each shard but the first (default: split automatically)")

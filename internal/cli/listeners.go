@@ -69,6 +69,8 @@ type adminFlags struct {
 func addAdminFlags(command *cobra.Command) *adminFlags {
 	flags := &adminFlags{}
 	command.Flags().StringVar(&flags.address, "admin-listen", "", "address that serves /metrics, /healthz and /readyz")
+	// Profiles are off by default because they cost CPU and expose the command line. Turn them on to diagnose latency or
+	// memory use.
 	command.Flags().BoolVar(&flags.enablePprof, "pprof", false, "serve /debug/pprof/ on --admin-listen")
 	command.Flags().StringVar(&flags.tokenFile, "tokens", "", "file of accepted bearer tokens (see 'seqkv token')")
 	return flags

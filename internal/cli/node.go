@@ -13,11 +13,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/archive"
 	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/buildinfo"
+	"github.com/seqkv/seqkv/internal/consumer"
 	"github.com/seqkv/seqkv/internal/frontend"
 	"github.com/seqkv/seqkv/internal/frontend/grpc"
-	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/platform"
 )
 
@@ -64,24 +65,27 @@ func newNodeCommand(app *application) *cobra.Command {
 	flags.Var((*byteSize)(&budgetBytes), "api-memory", "limit on the calls, replies and events of all clients")
 	nice := flags.Int("nice", defaultNodeNice,
 		"nice value that the node takes if it may and was started without one; counts only within its cgroup")
-	// These are hidden like the command standby.
-	var standbyOptions node.StandbyOptions
-	flags.StringSliceVar(&standbyOptions.StoreAddresses, "standby-stores", nil,
+	flags.StringSliceVar(&config.StandbyStoreAddresses, "standby-stores", nil,
 		"addresses of store processes of the other cluster of a pair; the node uses whichever is the primary")
-	flags.StringVar(&standbyOptions.RelayAddress, "standby-relay", "", "--relay for the cluster of --standby-stores")
-	flags.BoolVar(&standbyOptions.AcceptsLag, "accept-lag", false, "serve reads from a standby, which lack its lag")
-	_, _, _ = flags.MarkHidden("standby-stores"), flags.MarkHidden("standby-relay"), flags.MarkHidden("accept-lag")
+	flags.StringVar(&config.StandbyRelayAddress, "standby-relay", "", "--relay for the cluster of --standby-stores")
+	flags.BoolVar(&config.AcceptLag, "accept-lag", false, "let a standby cluster serve reads, which may miss the latest commits")
 	command.MarkFlagsMutuallyExclusive("standby-stores", "accept-lag")
-	adminFlags := addAdminFlags(command)
+	archiveFlags, adminFlags := addLocationFlags(command, "archive"), addAdminFlags(command)
 	_ = command.MarkFlagRequired("stores")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config.ExcludeFromLease, config.TLSDirectory = config.Priority == 0, app.tlsDirectory
+		if archiveFlags.location != "" {
+			objects, err := archiveFlags.openStore()
+			if err != nil {
+				return err
+			}
+			config.Archive = archive.NewReader(objects)
+		}
 		if app.ownsProcess {
 			platform.SetDefaultNice(*nice)
 		}
 		defer runtime.KeepAlive(make([]byte, nodeBallastBytes))
-		ctx := node.WithStandbyOptions(command.Context(), standbyOptions)
-		return app.runNode(ctx, config, listenAddress, respAddress, budgetBytes, adminFlags)
+		return app.runNode(command.Context(), config, listenAddress, respAddress, budgetBytes, adminFlags)
 	}
 	return command
 }
@@ -132,16 +136,17 @@ func (app *application) runNode(
 		return err
 	}
 	defer stopRelay()
-	openContext, stopStandbyRelay, err := app.startStandbyRelay(ctx, config.Name)
+	stopStandbyRelay, err := app.startStandbyRelay(ctx, &config)
 	if err != nil {
 		return err
 	}
 	defer stopStandbyRelay()
-	db, err := openWithRetry(openContext, config)
+	db, err := openWithRetry(ctx, config)
 	if db == nil {
 		return err
 	}
 	gateway.SetDatabase(db)
+	defer consumer.ExportMetrics(db.Scan)()
 	slog.Info("node is serving", "name", config.Name, "address", listener.Addr().String(), "version",
 		buildinfo.GetVersion(),
 		"tls", policy.Identity != nil, "tokens", policy.Tokens != nil)

@@ -31,7 +31,7 @@ func newGetCommand(app *application) *cobra.Command {
 		GroupID: groupData,
 		Args:    cobra.ExactArgs(1),
 	}
-	client := app.addClientFlags(command)
+	client := app.addClientFlags(command).addLagFlags(command)
 	isRaw := command.Flags().Bool("raw", false, "write exactly the bytes of the value, without quoting or a newline")
 	command.MarkFlagsMutuallyExclusive("raw", "json")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -66,7 +66,7 @@ func newScanCommand(app *application) *cobra.Command {
 		GroupID: groupData,
 		Args:    cobra.MaximumNArgs(1),
 	}
-	client := app.addClientFlags(command)
+	client := app.addClientFlags(command).addLagFlags(command)
 	flags := command.Flags()
 	prefix := flags.String("prefix", "", "the same as the argument PREFIX")
 	start := flags.String("start", "", "first key")

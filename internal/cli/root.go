@@ -25,6 +25,8 @@ type Environment struct {
 	FS vfs.FS
 	// WallClock is the only source of wall-clock time of a store.
 	WallClock func() time.Time
+	// MinDumpBytes is that of bundled.Config.
+	MinDumpBytes int64
 	// ownsProcess says that the command may change the threads of the whole process.
 	ownsProcess bool
 }

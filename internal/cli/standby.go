@@ -13,57 +13,46 @@ import (
 
 	"github.com/seqkv/seqkv"
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
-	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/standby"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-const (
-	defaultStandbyTimeout      = time.Minute
-	defaultMinStandbyBulkBytes = 512 << 20
-)
+const defaultStandbyTimeout = time.Minute
 
 func init() { registerCommand(newStandbyCommand) }
 
-// newStandbyCommand is hidden, because the standby is unfinished. It lets a cluster survive the loss of its region.
-// journal/standby.md lists what remains.
 func newStandbyCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use: "standby", Short: "Keep a second cluster that can take over (unfinished)", GroupID: groupOperate, Hidden: true,
+		Use: "standby", Short: "Keep a second cluster that can take over from this one", GroupID: groupOperate,
 	}
 	command.AddCommand(newStandbyStartCommand(app), newStandbyStatusCommand(app), newStandbySwitchCommand(app),
-		newStandbyPromoteCommand(app), newLostCommitsCommand(app), newStandbyRemoveCommand(app))
+		newCancelSwitchCommand(app), newStandbyPromoteCommand(app), newLostCommitsCommand(app), newStandbyRemoveCommand(app))
 	return command
 }
 
-// addPrimaryArchiveFlag adds a flag of 'seqkv store' that is hidden like the command standby. The result of open is nil
-// without it.
+// addPrimaryArchiveFlag adds the flags of 'seqkv store' that name the archive of the primary. The result of open is nil
+// without one.
 func addPrimaryArchiveFlag(command *cobra.Command) (open func() (objectstore.Store, error)) {
-	const name = "primary-archive"
-	location := command.Flags().String(name, "", "archive of the other cluster of a pair, from which a standby catches up "+
-		"beyond the log: a directory, or s3://BUCKET/PREFIX with the variables AWS_*")
-	_ = command.Flags().MarkHidden(name)
+	archive := addLocationFlags(command, "primary-archive")
+	command.Flags().Lookup(archive.name).Usage = "archive of the other cluster of a pair, from which a standby catches up " +
+		"beyond the log: a directory, or s3://BUCKET/PREFIX"
 	return func() (objectstore.Store, error) {
-		if *location == "" {
+		if archive.location == "" {
 			return nil, nil
 		}
-		return openObjectStore(name, *location, objectstore.BucketOptions{})
+		return archive.openStore()
 	}
 }
 
-// startStandbyRelay is startEmbeddedRelay for the second cluster in the node.StandbyOptions of ctx. The returned context
-// has the address of the relay.
-func (app *application) startStandbyRelay(ctx context.Context, name string) (_ context.Context, stop func(), err error) {
-	options := node.GetStandbyOptions(ctx)
-	if len(options.StoreAddresses) == 0 {
-		return ctx, func() {}, nil
+// startStandbyRelay is startEmbeddedRelay for the second cluster of config.
+func (app *application) startStandbyRelay(ctx context.Context, config *seqkv.Config) (stop func(), err error) {
+	if len(config.StandbyStoreAddresses) == 0 {
+		return func() {}, nil
 	}
-	config := seqkv.Config{Name: name, StoreAddresses: options.StoreAddresses, RelayAddress: options.RelayAddress}
-	stop, err = app.startEmbeddedRelay(ctx, &config)
-	if options.RelayAddress = config.RelayAddress; options.RelayAddress == "none" {
-		options.RelayAddress = ""
-	}
-	return node.WithStandbyOptions(ctx, options), stop, err
+	other := seqkv.Config{Name: config.Name, StoreAddresses: config.StandbyStoreAddresses, RelayAddress: config.StandbyRelayAddress}
+	stop, err = app.startEmbeddedRelay(ctx, &other)
+	config.StandbyRelayAddress = other.RelayAddress
+	return stop, err
 }
 
 // standbyRun is one run of a subcommand, on the cluster of --stores.
@@ -111,6 +100,11 @@ func (r standbyRun) printStatus(ctx context.Context) error {
 	if status.State != standby.StateNone {
 		lines = append(lines, fmt.Sprintf("standby: %s, at version %d", status.State, status.AppliedVersion))
 	}
+	if status.FallbackVersion != nil {
+		lines = append(lines, fmt.Sprintf("until it has all rows again, a promotion returns to version %d", *status.FallbackVersion))
+	} else if status.CanPromote && status.State == standby.StateCopying {
+		lines = append(lines, "it has all rows and can be promoted, but still copies earlier outcomes")
+	}
 	if status.LagSeconds != nil {
 		lines = append(lines, fmt.Sprintf("lag: %.3f s", *status.LagSeconds))
 	}
@@ -136,10 +130,10 @@ themselves, so the command returns at once. The stores of each cluster must reac
 	}
 	addresses := command.Flags().StringSlice("from", nil, "addresses of store processes of the primary (required)")
 	_ = command.MarkFlagRequired("from")
-	options := standby.StartOptions{MinBulkBytes: defaultMinStandbyBulkBytes}
+	options := standby.StartOptions{MinBulkBytes: standby.DefaultMinBulkBytes}
 	command.Flags().Var((*byteSize)(&options.MinBulkBytes), "min-bulk-size", "size of rows from which the copy bypasses the standby's log")
-	command.Flags().BoolVar(&options.CopiesAgain, "copy-again", false,
-		"replace the state of a standby that has stopped; it cannot be promoted until the copy is complete")
+	command.Flags().BoolVar(&options.DiscardsFallback, "discard-fallback", false,
+		"free the disk space of the last complete state of a standby that is copying again; it then cannot be promoted until it has all rows")
 	return app.setStandbyRun(command, "the standby", func(ctx context.Context, r standbyRun) error {
 		primary, err := standby.Connect(ctx, r.cluster.Client.GetEndpoint(), "", *addresses)
 		if err != nil {
@@ -163,10 +157,25 @@ func newStandbySwitchCommand(app *application) *cobra.Command {
 		Use:   "switch --stores STANDBY",
 		Short: "Exchange the roles of the standby and its primary, without losing a commit",
 		Long: `Fence the primary at its last batch, let the standby apply that and take over, and make the former primary follow it.
-After an error or an interrupt, run it again.`,
+If the standby does not get that batch within 5 s, the switch is canceled. After an error or an interrupt, run it again.`,
 	}
 	return app.setStandbyRun(command, "the standby", func(ctx context.Context, r standbyRun) error {
 		if err := standby.Switch(ctx, r.cluster); err != nil {
+			return err
+		}
+		return r.printStatus(ctx)
+	})
+}
+
+func newCancelSwitchCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cancel-switch --stores PRIMARY",
+		Short: "Make a primary that an unfinished switch has fenced take commits again",
+		Long: `Make a primary that an unfinished switch has fenced take commits again, in the same history. The standby need not
+answer. The command refuses once the standby may have taken over.`,
+	}
+	return app.setStandbyRun(command, "the fenced primary", func(ctx context.Context, r standbyRun) error {
+		if err := standby.CancelSwitch(ctx, r.cluster.Cluster); err != nil {
 			return err
 		}
 		return r.printStatus(ctx)

@@ -25,8 +25,10 @@ func newStatusCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the health of the cluster",
-		Long: `Show the leaders, the store processes, the running versions and the keys that conflict most.
-With --check it exits with 1 unless there is a sequencer, every store is ready and there are no warnings.`,
+		Long: `Show the commit rate and latency, the free disk space, the lag of the archive and of the standby cluster, the
+leaders, the store processes, the running versions and the keys that conflict most.
+With --check it exits with 1 unless there is a sequencer, every store is ready and there are no warnings. A standby
+cluster needs no sequencer.`,
 		GroupID: groupOperate,
 		Args:    cobra.NoArgs,
 	}
@@ -34,6 +36,7 @@ With --check it exits with 1 unless there is a sequencer, every store is ready a
 	storeAddresses := command.Flags().StringSlice("ask-stores", nil,
 		"ask these store processes instead of a node; omits node versions and hot keys")
 	isCheck := command.Flags().Bool("check", false, "exit with 1 unless the cluster is healthy")
+	listsAll := command.Flags().Bool("all", false, "list every store, also of a large cluster")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		var status *seqkv.ClusterStatus
 		if len(*storeAddresses) > 0 {
@@ -48,7 +51,7 @@ With --check it exits with 1 unless there is a sequencer, every store is ready a
 			}
 		}
 		if err == nil {
-			err = printResult(command.OutOrStdout(), clientFlags.isJSON, newStatusJSON(status), formatStatus(status))
+			err = printResult(command.OutOrStdout(), clientFlags.isJSON, newStatusJSON(status), formatStatus(status, *listsAll))
 		}
 		if err == nil && *isCheck && getHealth(status) != healthOK {
 			return &exitError{code: exitFailure}
@@ -81,22 +84,17 @@ func (app *application) getStoreStatus(ctx context.Context, addresses []string) 
 const healthOK = "healthy"
 
 func getHealth(status *seqkv.ClusterStatus) string {
-	if status.Sequencer == "" || status.StoreLeader == "" {
+	if (status.Sequencer == "" && status.Pair.GetRole() != "standby") || status.StoreLeader == "" {
 		return "unavailable"
 	}
-	for _, store := range status.Stores {
-		if store.Health != "ready" {
-			return "degraded"
-		}
-	}
-	if len(status.Warnings) > 0 {
+	if countReadyStores(status.Stores) < len(status.Stores) || len(status.Warnings) > 0 {
 		return "degraded"
 	}
 	return healthOK
 }
 
 func newStatusJSON(status *seqkv.ClusterStatus) jsonObject {
-	return jsonObject{
+	return addFigures(jsonObject{
 		"health": getHealth(status), "cluster_id": status.ClusterId, "backend": status.Backend,
 		"cluster_version": status.ClusterVersion,
 		"sequencer":       status.Sequencer, "standby": status.Standby, "store_leader": status.StoreLeader,
@@ -107,6 +105,7 @@ func newStatusJSON(status *seqkv.ClusterStatus) jsonObject {
 			return jsonObject{
 				"name": store.Name, "address": store.Address, "role": store.Role, "health": store.Health,
 				"sequence": store.Sequence, "build": store.Build, "protocol_version": store.ProtocolVersion,
+				"free_disk_bytes": store.FreeDiskBytes,
 			}
 		}),
 		"node_versions": mapToJSON(status.NodeVersions, func(version *seqkvv1.ClusterStatus_NodeVersion) jsonObject {
@@ -119,10 +118,10 @@ func newStatusJSON(status *seqkv.ClusterStatus) jsonObject {
 				"conflict_count": hotKey.ConflictCount, "refusal_count": hotKey.RefusalCount,
 			}.setBytes("key", hotKey.Key)
 		}),
-	}
+	}, status)
 }
 
-func formatStatus(status *seqkv.ClusterStatus) string {
+func formatStatus(status *seqkv.ClusterStatus, listsAll bool) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	printRow := func(cells ...any) {
@@ -137,6 +136,11 @@ func formatStatus(status *seqkv.ClusterStatus) string {
 		clusterVersion, version = "unknown", "unknown"
 	}
 	printRow("Health", getHealth(status))
+	printRow("Commits", formatThroughput(status.Throughput))
+	printRow("Free disk", formatFreeDisk(status.Stores))
+	printRow("Archive", formatArchive(status))
+	printRow("Standby cluster", formatPair(status.Pair))
+	printRow("Stores", fmt.Sprintf("%d of %d ready", countReadyStores(status.Stores), len(status.Stores)))
 	printRow("Cluster", fmt.Sprintf("%s (backend %s, cluster version %v)", cmp.Or(status.ClusterId, "none"),
 		status.Backend, clusterVersion))
 	printRow("Sequencer", fmt.Sprintf("%s (epoch %d, standby %s)", cmp.Or(status.Sequencer, "none"), status.Epoch,
@@ -148,10 +152,18 @@ func formatStatus(status *seqkv.ClusterStatus) string {
 		printRow("Warning", warning)
 	}
 	printRow()
-	printRow("STORE", "ADDRESS", "ROLE", "BATCH", "BUILD", "PROTOCOL", "HEALTH")
-	for _, store := range status.Stores {
-		printRow(store.Name, store.Address, store.Role, store.Sequence, store.Build,
+	printRow("STORE", "ADDRESS", "ROLE", "BATCH", "FREE", "BUILD", "PROTOCOL", "HEALTH")
+	listed := status.Stores
+	if !listsAll {
+		listed = selectStores(listed)
+	}
+	for _, store := range listed {
+		printRow(store.Name, store.Address, store.Role, store.Sequence, formatFreeSpace(store), store.Build,
 			store.ProtocolVersion, store.Health)
+	}
+	if count := len(status.Stores) - len(listed); count > 0 {
+		printRow(fmt.Sprintf("and %d more, of which %d are not ready; --all lists them", count,
+			count-countReadyStores(status.Stores)+countReadyStores(listed)))
 	}
 	if len(status.NodeVersions) > 0 {
 		printRow()

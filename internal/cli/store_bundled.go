@@ -65,6 +65,7 @@ func addBundledFlags(app *application, flags *pflag.FlagSet) openBackendFunc {
 		}
 		config.Endpoint, config.Address, config.FS, config.WallClock = settings.endpoint, settings.address,
 			app.FS, app.WallClock
+		config.MinDumpBytes = app.MinDumpBytes
 		config.FeedRetention, config.OwnsProcess = settings.feedRetention, app.ownsProcess
 		config.MemoryBytes, config.LeaseDuration, config.OutcomeRetention = settings.memoryBytes,
 			settings.leaseDuration, settings.outcomeRetention

@@ -32,12 +32,14 @@ func newWatchCommand(app *application) *cobra.Command {
 	end := flags.String("end", "", "key after the last one")
 	afterVersion := flags.Uint64("after-version", 0, "print the changes after this version (default: from now on)")
 	limit := flags.Uint("limit", 0, "exit after this many transactions; 0 never exits")
+	previousValues := flags.Bool("previous-values", false,
+		"print the previous value of each key, which the cluster records from the first such request on")
 	hasProgress := flags.Bool("progress", false,
 		"print progress marks, whose version is a value for --after-version (default: with --json and no --limit)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request := seqkv.WatchRequest{
 			Prefix: []byte(strings.Join(arguments, "")), Start: []byte(*start), End: []byte(*end),
-			AfterVersion: *afterVersion, HasAfterVersion: flags.Changed("after-version"),
+			AfterVersion: *afterVersion, HasAfterVersion: flags.Changed("after-version"), PreviousValues: *previousValues,
 		}
 		if _, err := request.GetRange(); err != nil {
 			return err
@@ -86,37 +88,74 @@ func (s *session) printWatch(ctx context.Context, request seqkv.WatchRequest, li
 
 // printEvent prints a transaction as one line of JSON, or as a heading and one line per change.
 func printEvent(output io.Writer, isJSON bool, event *seqkv.Event) error {
-	commitTime, id := time.UnixMicro(event.CommitTime).UTC(), ""
-	if !event.ID.IsZero() {
-		id = event.ID.String()
-	}
-	var text strings.Builder
+	var text string
 	if isJSON {
-		text.WriteString(formatJSON(jsonObject{
-			"version": event.Version, "transaction_id": id, "commit_time": commitTime,
-			"changes": mapToJSON(event.Changes, newChangeJSON),
-		}))
+		text = formatJSON(newEventJSON(event))
 	} else {
-		fmt.Fprintf(&text, "version=%d transaction_id=%s commit_time=%s",
-			event.Version, id, commitTime.Format(time.RFC3339Nano))
-		for _, change := range event.Changes {
-			text.WriteString("\n  " + formatChange(change))
-		}
+		text = formatEvent(event)
 	}
-	_, err := fmt.Fprintln(output, text.String())
+	_, err := fmt.Fprintln(output, text)
 	return err
 }
 
+// formatEventID returns "" for the deletes of expired keys.
+func formatEventID(event *seqkv.Event) string {
+	if event.ID.IsZero() {
+		return ""
+	}
+	return event.ID.String()
+}
+
+func newEventJSON(event *seqkv.Event) jsonObject {
+	object := jsonObject{
+		"version": event.Version, "transaction_id": formatEventID(event), "commit_time": time.UnixMicro(event.CommitTime).UTC(),
+		"changes": mapToJSON(event.Changes, newChangeJSON),
+	}
+	if event.Label != "" {
+		object["label"] = event.Label
+	}
+	return object
+}
+
+func formatEvent(event *seqkv.Event) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "version=%d transaction_id=%s commit_time=%s",
+		event.Version, formatEventID(event), time.UnixMicro(event.CommitTime).UTC().Format(time.RFC3339Nano))
+	if event.Label != "" {
+		fmt.Fprintf(&text, " label=%q", event.Label)
+	}
+	for _, change := range event.Changes {
+		text.WriteString("\n  " + formatChange(change))
+		if previous := change.Previous; previous != nil && previous.Exists {
+			text.WriteString("\n    previous\t" + formatBytes(previous.Value))
+		} else if previous != nil {
+			text.WriteString("\n    previously absent")
+		}
+	}
+	return text.String()
+}
+
 func newChangeJSON(change seqkv.Change) jsonObject {
+	object := jsonObject{"deleted": true}
 	switch change.Kind {
 	case seqkv.MutationDeleteRange:
-		return jsonObject{"deleted": true}.setBytes("start", change.Key).setBytes("end", change.End)
-	case seqkv.MutationDelete:
-		return jsonObject{"deleted": true}.setBytes("key", change.Key)
+		return object.setBytes("start", change.Key).setBytes("end", change.End)
+	case seqkv.MutationPut:
+		object = newValueJSON(change.Value, change.ExpireTime)
 	}
-	object := jsonObject{}.setBytes("key", change.Key).setBytes("value", change.Value)
-	if change.ExpireTime != 0 {
-		object["expire_time"] = time.UnixMicro(change.ExpireTime).UTC()
+	if previous := change.Previous; previous != nil && previous.Exists {
+		encoded := newValueJSON(previous.Value, previous.ExpireTime)
+		encoded["exists"], encoded["version"], object["previous"] = true, previous.Version, encoded
+	} else if previous != nil {
+		object["previous"] = jsonObject{"exists": false}
+	}
+	return object.setBytes("key", change.Key)
+}
+
+func newValueJSON(value []byte, expireTime int64) jsonObject {
+	object := jsonObject{}.setBytes("value", value)
+	if expireTime != 0 {
+		object["expire_time"] = time.UnixMicro(expireTime).UTC()
 	}
 	return object
 }

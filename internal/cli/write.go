@@ -29,6 +29,7 @@ func (app *application) newMutationCommand(
 	command.GroupID = groupData
 	client := app.addClientFlags(command)
 	setIdempotency := addIdempotencyFlags(command)
+	label := command.Flags().String("label", "", "text that watches and the history show with this transaction")
 	version := command.Flags().Uint64("if-version", 0, "commit only if KEY has this version; 0 means absent")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		mutation, err := parseMutation(arguments)
@@ -36,7 +37,7 @@ func (app *application) newMutationCommand(
 			return err
 		}
 		mutation.Key = []byte(arguments[0])
-		transaction := &seqkv.Transaction{Mutations: []seqkv.Mutation{mutation}}
+		transaction := &seqkv.Transaction{Mutations: []seqkv.Mutation{mutation}, Label: *label}
 		if err := setIdempotency(transaction); err != nil {
 			return err
 		}

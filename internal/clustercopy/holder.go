@@ -62,17 +62,13 @@ func (h *holder) closeConnections() {
 	h.idleConnections = nil
 }
 
-// callStore sends request on a connection that has no other call, and parses the reply into response.
-func (h *holder) callStore(
-	ctx context.Context, frameType wire.Type, request wire.Message, response wire.Unmarshaler, timeout time.Duration,
-) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+// callStore sends request on a connection that has no other call. receive reads all replies.
+func (h *holder) callStore(ctx context.Context, frameType wire.Type, request wire.Message, receive func(*wire.Conn) error) error {
 	conn, err := h.takeConnection(ctx)
 	if err == nil {
 		stop := context.AfterFunc(ctx, conn.Close)
 		conn.Send(wire.Frame{Type: frameType}, request)
-		if err = transport.ReceiveReply(conn, response, silenceTimeout); !stop() || err != nil {
+		if err = receive(conn); !stop() || err != nil {
 			conn.Close()
 		} else {
 			h.idleMutex.Lock()
@@ -89,7 +85,11 @@ func (h *holder) callStore(
 func (h *holder) managePin(
 	ctx context.Context, request *clusterpb.PinRequest, report *clusterpb.PinReport, timeout time.Duration,
 ) error {
-	return h.callStore(ctx, transport.TypePin, request, report, timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return h.callStore(ctx, transport.TypePin, request, func(conn *wire.Conn) error {
+		return transport.ReceiveReply(conn, report, silenceTimeout)
+	})
 }
 
 // recordFailure makes h the last choice, or no choice if err says that its pin is lost.
@@ -147,27 +147,37 @@ func (c *pageCursor) readPages(
 	ctx context.Context, h *holder, end []byte, slots []*clusterpb.KeyRange, emit func(*Page) error,
 ) (isComplete bool, err error) {
 	defer c.snapshot.releaseHolder(h)
-	for {
-		page := &Page{}
-		err := h.callStore(ctx, transport.TypePinnedPage, &clusterpb.PinnedPageRequest{
-			Id: c.snapshot.id, Range: &clusterpb.KeyRange{Start: c.unread.Start, End: end}, Slots: slots,
-		}, page, timing.TransferTimeout)
-		if err == nil && len(page.Frame) > 0 && xxh3.Hash(page.Frame) != page.Checksum {
-			err = txn.ErrUnavailable.Withf("a page from store %q has a wrong checksum", h.name)
-		}
-		if err != nil {
-			return false, c.handleFailure(ctx, h, err)
-		}
-		if c.failure = nil; len(page.Frame) > 0 {
-			if err := emit(page); err != nil {
-				return false, err
+	request := &clusterpb.PinnedPageRequest{Id: c.snapshot.id, Range: &clusterpb.KeyRange{Start: c.unread.Start, End: end}, Slots: slots}
+	var emitErr error
+	err = h.callStore(ctx, transport.TypePinnedPage, request, func(conn *wire.Conn) error {
+		for {
+			page, err := receivePage(conn)
+			if err != nil {
+				return err
+			} else if c.failure = nil; len(page.Frame) > 0 {
+				emitErr = emit(page)
 			}
+			if emitErr != nil || len(page.ResumeKey) == 0 {
+				return emitErr
+			}
+			c.unread.Start = page.ResumeKey
 		}
-		if len(page.ResumeKey) == 0 {
-			return true, nil
-		}
-		c.unread.Start = page.ResumeKey
+	})
+	if err == nil || emitErr != nil {
+		return err == nil, emitErr
 	}
+	return false, c.handleFailure(ctx, h, err)
+}
+
+func receivePage(conn *wire.Conn) (*Page, error) {
+	// A store whose disk hangs keeps sending keepalives.
+	defer time.AfterFunc(timing.TransferTimeout, conn.Close).Stop()
+	page := &Page{}
+	err := transport.ReceiveReply(conn, page, silenceTimeout)
+	if err == nil && len(page.Frame) > 0 && xxh3.Hash(page.Frame) != page.Checksum {
+		err = txn.ErrUnavailable.Withf("a page has a wrong checksum")
+	}
+	return page, err
 }
 
 // handleFailure returns nil if the page may be repeated.
@@ -188,6 +198,6 @@ func (c *pageCursor) handleFailure(ctx context.Context, h *holder, err error) er
 }
 
 func (c *pageCursor) newExpiryError() error {
-	return txn.ErrSnapshotExpired.Withf("every store with a part of the snapshot at version %d has restarted or dropped it",
+	return txn.ErrSnapshotExpired.Withf("every store with a part of the snapshot at version %d has crashed or dropped it",
 		c.snapshot.Version)
 }

@@ -2,15 +2,11 @@ package clustercopy
 
 import (
 	"context"
-	"encoding/binary"
-	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/seqkv/seqkv/internal/bulkload"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
@@ -169,21 +165,4 @@ func (s *Snapshot) ReadRows(ctx context.Context, emit func(*pb.Dump) error) erro
 // ReadOutcomes is ReadRows for the unexpired outcomes.
 func (s *Snapshot) ReadOutcomes(ctx context.Context, emit func(*pb.Dump) error) error {
 	return s.ReadOutcomePages(ctx, serializeDumps(emit))
-}
-
-// NewSource returns the rows for a bulk load of all keys into another cluster. The sizes of its cells are estimates.
-func (s *Snapshot) NewSource() *bulkload.Source {
-	return &bulkload.Source{
-		Fingerprint: binary.BigEndian.AppendUint64(fmt.Appendf(nil, "version %d of snapshot ", s.Version), s.id),
-		Cells:       slices.Clone(s.cells),
-		ReadCells: func(ctx context.Context, first, end int, emit func(*pb.Row) error) error {
-			return s.ReadRowPages(ctx, s.getCellRange(first, end), func(page *Page) error {
-				dump, err := decodePage(page)
-				for index := 0; err == nil && index < len(dump.Rows); index++ {
-					err = emit(dump.Rows[index])
-				}
-				return err
-			})
-		},
-	}
 }

@@ -51,18 +51,19 @@ type Options struct {
 }
 
 // Snapshot is the state of a cluster after one batch. Each store that has applied it keeps it, also after its shards have
-// moved, until that store restarts. A read fails with txn.ErrSnapshotExpired once no store has a part of it.
+// moved, until that store crashes. A read fails with txn.ErrSnapshotExpired once no store has a part of it.
 type Snapshot struct {
 	Sequence, Version    uint64
 	Horizon, RestoreTime int64
-	// MaxExpireTime is an upper bound of the deadlines of the rows.
-	MaxExpireTime int64
+	// MaxExpireTime is an upper bound of the deadlines of the rows, and MaxIDTime of the dates of the outcomes.
+	MaxExpireTime, MaxIDTime int64
 	// ReplicaSetCount is the number of stores with shards, divided by the number of replicas, and at least 1.
 	ReplicaSetCount int
 	// EstimatedBytes is about the sum of Page.ByteCount over all rows and outcomes.
 	EstimatedBytes int64
 
 	id          uint64
+	clusterID   string
 	concurrency int
 	holders     []*holder
 	// slots are those of the whole cluster.
@@ -87,7 +88,7 @@ func OpenSnapshot(ctx context.Context, cluster *client.Client, options Options) 
 	}
 	operator := admin.NewOperator(cluster.GetEndpoint(), bulkload.GetStoreAddresses(status))
 	for attemptCount := 1; ; attemptCount++ {
-		s = &Snapshot{id: rand.Uint64(), concurrency: options.Concurrency}
+		s = &Snapshot{id: rand.Uint64(), clusterID: status.ClusterId, concurrency: options.Concurrency}
 		if err = s.pinShards(ctx, cluster, operator, options); err == nil {
 			break
 		}
@@ -108,7 +109,7 @@ func OpenSnapshot(ctx context.Context, cluster *client.Client, options Options) 
 		s.Close()
 		return nil, err
 	}
-	s.MaxExpireTime = status.State.MaxExpireTime
+	s.MaxExpireTime, s.MaxIDTime = status.State.MaxExpireTime, status.State.MaxIdTime
 	return s, nil
 }
 
@@ -263,7 +264,5 @@ func (s *Snapshot) Close() {
 	}
 	s.renewals.Wait()
 	s.broadcast(context.Background(), &clusterpb.PinRequest{Kind: clusterpb.PinRequest_KIND_RELEASE, Id: s.id})
-	for _, h := range s.holders {
-		h.closeConnections()
-	}
+	s.closeConnections()
 }

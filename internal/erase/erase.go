@@ -51,6 +51,9 @@ type Config struct {
 	Timeout time.Duration
 	// Progress gets lines for the operator.
 	Progress io.Writer
+
+	// peerClusterID is that of the standby, if there is one. It has the same versions, so its archives are not old.
+	peerClusterID string
 }
 
 // Summary describes a complete erasure.
@@ -84,6 +87,7 @@ func Run(ctx context.Context, stores *client.Client, config Config) (summary Sum
 	if err != nil {
 		return summary, err
 	}
+	config.peerClusterID = status.GetState().GetReplication().GetPeer().GetClusterId()
 	targets, err := openTargets(ctx, status.ClusterId, stores.Now, config)
 	if err != nil {
 		return summary, err
@@ -104,12 +108,18 @@ func Run(ctx context.Context, stores *client.Client, config Config) (summary Sum
 	fmt.Fprintf(config.Progress, "deleted at version %d\n", erasure.Version)
 	p := &purge{stores: stores, config: config, clusterID: status.ClusterId, erasure: erasure, targets: targets}
 	summary.StoreCount, err = p.run(ctx)
-	isPurged := err == nil
+	isPurged, isStandbyPurged := err == nil, false
+	if isPurged {
+		var standbyStoreCount int
+		standbyStoreCount, err = p.purgeOtherCluster(ctx)
+		summary.StoreCount, isStandbyPurged = summary.StoreCount+standbyStoreCount, err == nil
+	}
 	lockContext, cancel := lock.deriveContext(ctx)
 	defer cancel()
 	// The archives come last, because an archiver may copy from the log until that is purged.
 	for _, t := range targets {
-		count, archiveErr := t.applyErasure(lockContext, erasure, isPurged, config)
+		isSourcePurged := isStandbyPurged || (isPurged && t.GetClusterID() != config.peerClusterID)
+		count, archiveErr := t.applyErasure(lockContext, erasure, isSourcePurged, config)
 		if summary.RewrittenObjectCount += count; archiveErr != nil {
 			err = errors.Join(err, fmt.Errorf("%q: %w", t.location, archiveErr))
 		}
@@ -117,10 +127,6 @@ func Run(ctx context.Context, stores *client.Client, config Config) (summary Sum
 	if len(targets) > 0 && ctx.Err() == nil {
 		// The lost lock is the cause of the other errors.
 		err = cmp.Or(lock.checkHeld(), err)
-	}
-	if isPurged {
-		count, standbyErr := p.purgeOtherCluster(ctx)
-		summary.StoreCount, err = summary.StoreCount+count, errors.Join(err, standbyErr)
 	}
 	if err != nil {
 		err = fmt.Errorf("the keys are deleted, but the erasure is incomplete; run it again: %w", err)

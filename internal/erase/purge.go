@@ -206,7 +206,7 @@ func (p *purge) extendArchives(ctx context.Context, r round, sequence uint64) er
 	}
 	hasArchive := r.archivedSequence != math.MaxUint64
 	for _, t := range p.targets {
-		if eraser := t.getArchive(); eraser != nil {
+		if eraser := t.getArchive(p.clusterID); eraser != nil {
 			hasArchive = true
 			delete(r.archiveSequences, eraser.GetArchiveID())
 			if err := eraser.ExtendLog(ctx, p.stores, sequence); err != nil {

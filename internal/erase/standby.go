@@ -24,9 +24,9 @@ func (p *purge) checkStandbyHas(sequence uint64) error {
 // which is zero if there is none.
 func (p *purge) purgeOtherCluster(ctx context.Context) (storeCount int, err error) {
 	peer := p.state.GetReplication().GetPeer()
-	if succession := p.state.GetReplication().GetSuccession(); succession.GetIsPromotion() {
+	if unfenced := store.ListUnfenced(p.state.GetReplication()); len(unfenced) > 0 {
 		return 0, txn.ErrUnavailable.Withf("the former primary %q has not returned since the promotion, and may have the "+
-			"values; destroy its disks, and run 'seqkv standby remove'", succession.Predecessor.ClusterId)
+			"values; destroy its disks, and run 'seqkv standby remove'", unfenced[0].Predecessor.ClusterId)
 	} else if peer == nil {
 		return 0, nil
 	}
@@ -40,7 +40,7 @@ func (p *purge) purgeOtherCluster(ctx context.Context) (storeCount int, err erro
 		return 0, err
 	}
 	defer connection.Client.Close()
-	other := &purge{stores: connection.Client, config: p.config, clusterID: peer.ClusterId, erasure: p.erasure}
+	other := &purge{stores: connection.Client, config: p.config, clusterID: peer.ClusterId, erasure: p.erasure, targets: p.targets}
 	waitContext, cancel := context.WithTimeout(ctx, p.config.Timeout)
 	defer cancel()
 	for {

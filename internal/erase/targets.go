@@ -28,9 +28,9 @@ type target struct {
 	isOld bool
 }
 
-// getArchive returns nil unless t is an archive of the cluster that is being erased.
-func (t target) getArchive() *archive.Eraser {
-	if eraser, isArchive := t.eraser.(*archive.Eraser); isArchive && !t.isOld {
+// getArchive returns nil unless t is an archive of the cluster with clusterID.
+func (t target) getArchive(clusterID string) *archive.Eraser {
+	if eraser, isArchive := t.eraser.(*archive.Eraser); isArchive && t.GetClusterID() == clusterID {
 		return eraser
 	}
 	return nil
@@ -38,14 +38,17 @@ func (t target) getArchive() *archive.Eraser {
 
 // applyErasure returns the number of rewritten objects. isPurged is set if the purge of erasure has succeeded.
 func (t target) applyErasure(ctx context.Context, erasure store.Erasure, isPurged bool, config Config) (int, error) {
-	var fenceErr error
-	if isPurged {
-		fenceErr = t.stopEarlierWrites(ctx, erasure.Version, config)
-	}
 	// t was opened before the delete. If it had a later version, a forced recovery has used versions again.
 	version := max(erasure.Version, t.GetLastVersion()+1)
 	if t.isOld {
 		version = math.MaxUint64
+	}
+	var fenceErr error
+	if eraser, isArchive := t.eraser.(*archive.Eraser); isArchive {
+		fenceErr = eraser.RecordErasure(ctx, erasure.Ranges, version)
+	}
+	if isPurged {
+		fenceErr = cmp.Or(fenceErr, t.stopEarlierWrites(ctx, erasure.Version, config))
 	}
 	rewrittenCount, err := t.EraseRows(ctx, erasure.Ranges, version, config.Progress)
 	return rewrittenCount, cmp.Or(err, fenceErr)
@@ -83,7 +86,8 @@ func openTargets(ctx context.Context, clusterID string, now func() int64, config
 	}
 	for index, t := range targets {
 		owner := t.GetClusterID()
-		if targets[index].isOld = owner != clusterID; owner != clusterID && !slices.Contains(config.OldClusterIDs, owner) {
+		targets[index].isOld = owner != clusterID && (config.peerClusterID == "" || owner != config.peerClusterID)
+		if targets[index].isOld && !slices.Contains(config.OldClusterIDs, owner) {
 			return nil, txn.ErrInvalidArgument.Withf("%q belongs to cluster %.64q, and this is cluster %s; if this one has "+
 				"replaced it, stop its archiver and pass its ID as --old-cluster-id", t.location, owner, clusterID)
 		}

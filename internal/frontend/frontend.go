@@ -10,6 +10,7 @@ import (
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/internal/activity"
 	"github.com/seqkv/seqkv/internal/budget"
+	"github.com/seqkv/seqkv/internal/consumer"
 	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/txn"
 )
@@ -17,15 +18,8 @@ import (
 // Database is the operations of the network API. *seqkv.DB and *Session implement it. A call returns
 // within 5 s. Its arguments must not be modified afterwards if it fails, and its results may alias them.
 type Database interface {
-	Read(context.Context, txn.ReadRequest) (*txn.ReadResponse, error)
-	Scan(context.Context, txn.ScanRequest) (*txn.ScanResponse, error)
-	Commit(context.Context, *txn.Transaction) (*txn.Outcome, error)
-	GetOutcome(context.Context, txn.ID) (*txn.Outcome, error)
-	// LookupOutcome returns nil, nil while the ID is undecided.
-	LookupOutcome(context.Context, txn.ID) (*txn.Outcome, error)
-	Watch(context.Context, txn.WatchRequest) (txn.Watcher, error)
-	CreateSnapshot(context.Context) (txn.SnapshotID, error)
-	ReleaseSnapshot(context.Context, txn.SnapshotID) error
+	consumer.Service
+	txn.Operations
 	GetStatus(context.Context) (*seqkvv1.ClusterStatus, error)
 	GetTop(context.Context, activity.Request) (*seqkvv1.Top, error)
 	// NewID returns the zero ID until CheckReady has returned nil once.

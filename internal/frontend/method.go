@@ -25,6 +25,12 @@ const (
 	MethodCreateSnapshot
 	MethodReleaseSnapshot
 	MethodGetTop
+	MethodCreateConsumer
+	MethodDeleteConsumer
+	MethodListConsumers
+	MethodConsume
+	MethodHistory
+	MethodScanAsOf
 	// MethodCount is the number of methods with one response.
 	MethodCount
 	// MethodWatch is a stream, which the framed protocol does not carry.
@@ -62,6 +68,12 @@ var methods = [...]struct {
 	MethodReleaseSnapshot: {"ReleaseSnapshot", security.RoleReadOnly},
 	MethodGetStatus:       {"GetStatus", security.RoleMonitor},
 	MethodGetTop:          {"GetTop", security.RoleMonitor},
+	MethodCreateConsumer:  {"CreateConsumer", security.RoleReadWrite},
+	MethodDeleteConsumer:  {"DeleteConsumer", security.RoleReadWrite},
+	MethodListConsumers:   {"ListConsumers", security.RoleReadOnly},
+	MethodConsume:         {"Consume", security.RoleReadWrite},
+	MethodHistory:         {"History", security.RoleReadOnly},
+	MethodScanAsOf:        {"ScanAsOf", security.RoleReadOnly},
 	// Dial calls NewTransactionID, which reveals only cluster time.
 	MethodNewTransactionID: {"NewTransactionID", security.RoleMonitor},
 }

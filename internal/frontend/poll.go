@@ -20,8 +20,9 @@ const (
 
 // pollKey identifies the watches that can serve a poll.
 type pollKey struct {
-	start, end string
-	version    uint64
+	start, end     string
+	version        uint64
+	previousValues bool
 }
 
 // idleWatches has the watches that are between two polls. The zero value is empty.
@@ -98,7 +99,9 @@ func (s *Session) PollWatch(ctx context.Context, request txn.WatchRequest) (even
 	if err != nil {
 		return nil, MethodWatch.CountError(err)
 	}
-	key := pollKey{start: string(keyRange.Start), end: string(keyRange.End), version: request.AfterVersion}
+	key := pollKey{
+		start: string(keyRange.Start), end: string(keyRange.End), version: request.AfterVersion, previousValues: request.PreviousValues,
+	}
 	var watcher txn.Watcher
 	if request.HasAfterVersion {
 		watcher = s.idleWatches.remove(key, func(*idleWatch) bool { return true })

@@ -48,7 +48,7 @@ func checkTransaction(principal *security.Principal, transaction *txn.Transactio
 		}
 	}
 	for index := range transaction.Conditions {
-		if key := transaction.Conditions[index].Key; !principal.AllowsKey(key) {
+		if key := transaction.Conditions[index].Key; !allowsKeyOrCheckpoint(principal, key) {
 			return newKeyRefusal(fmt.Sprintf("conditions[%d]", index), key)
 		}
 	}
@@ -58,7 +58,7 @@ func checkTransaction(principal *security.Principal, transaction *txn.Transactio
 		if mutation.Kind == txn.MutationDeleteRange && !principal.AllowsRange(keyRange) {
 			return newRangeRefusal(fmt.Sprintf("mutations[%d]", index), keyRange)
 		}
-		if !principal.AllowsKey(mutation.Key) {
+		if !allowsKeyOrCheckpoint(principal, mutation.Key) {
 			return newKeyRefusal(fmt.Sprintf("mutations[%d]", index), mutation.Key)
 		}
 	}
@@ -76,7 +76,7 @@ func redactOutcome(principal *security.Principal, outcome *txn.Outcome) *txn.Out
 	redacted := *outcome
 	redacted.AddResults = nil
 	redacted.Failures = slices.DeleteFunc(slices.Clone(outcome.Failures), func(failure txn.Failure) bool {
-		return len(failure.Key) > 0 && !principal.AllowsKey(failure.Key)
+		return len(failure.Key) > 0 && !allowsKeyOrCheckpoint(principal, failure.Key)
 	})
 	if outcome.Script != nil && checkKeys(principal, "script.keys", outcome.Script.Keys) != nil {
 		redacted.Script = nil

@@ -27,9 +27,9 @@ const (
 // GetEventBytes returns the memory of event, for the codec to charge.
 func GetEventBytes(event *txn.Event) (byteCount int) {
 	for _, change := range event.Changes {
-		byteCount += len(change.Key) + len(change.Value) + len(change.End) + changeOverheadBytes
+		byteCount += change.GetSize() + changeOverheadBytes
 	}
-	return byteCount
+	return byteCount + len(event.Label)
 }
 
 // Watch implements Database. The whole range must be within the token's prefixes, for as long as the watch
@@ -42,7 +42,7 @@ func (s *Session) Watch(ctx context.Context, request txn.WatchRequest) (txn.Watc
 		if err != nil {
 			return nil, err
 		}
-		w := &sessionWatcher{ctx: ctx, session: s, keyRange: keyRange}
+		w := &sessionWatcher{ctx: ctx, session: s, keyRange: keyRange, previousValues: request.PreviousValues}
 		if err := w.authorize(); err != nil {
 			return nil, err
 		}
@@ -71,6 +71,8 @@ type sessionWatcher struct {
 	ctx      context.Context
 	session  *Session
 	keyRange txn.Range
+	// previousValues is that of the request.
+	previousValues bool
 	// version is that of the last event, if hasStarted is set.
 	version    uint64
 	hasStarted bool
@@ -116,6 +118,7 @@ func (w *sessionWatcher) receiveEvent(ctx context.Context) (*txn.Event, error) {
 	w.source.Close()
 	request := txn.WatchRequest{
 		Start: w.keyRange.Start, End: w.keyRange.End, AfterVersion: w.version, HasAfterVersion: true,
+		PreviousValues: w.previousValues,
 	}
 	for !w.getIsClosed() {
 		// The watches of one range are refused together, and must not return together.

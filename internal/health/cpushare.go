@@ -18,9 +18,8 @@ const (
 	// FullCPUShare is the CPU share of a process that runs whenever it has work.
 	FullCPUShare = 100
 	// A process is throttled if CPUShares.Recent is below throttledRatio times another's, and disadvantaged if
-	// CPUShares.Sustained is below disadvantagedRatio times another's.
-	throttledRatio     = 0.6
-	disadvantagedRatio = 0.8
+	// CPUShares.Sustained is.
+	throttledRatio = 0.6
 )
 
 // CPUShares has percentages of the time in which a process could run when it had work, from 1 to FullCPUShare. Zero is
@@ -38,8 +37,9 @@ func (s CPUShares) isThrottledAgainst(other CPUShares) bool {
 	return s.Recent > 0 && float64(s.Recent) < throttledRatio*float64(other.Recent)
 }
 
-func (s CPUShares) isDisadvantagedAgainst(other CPUShares) bool {
-	return s.Sustained > 0 && float64(s.Sustained) < disadvantagedRatio*float64(other.Sustained)
+// IsDisadvantagedAgainst reports whether s.Sustained is far below that of other.
+func (s CPUShares) IsDisadvantagedAgainst(other CPUShares) bool {
+	return s.Sustained > 0 && float64(s.Sustained) < throttledRatio*float64(other.Sustained)
 }
 
 // Probe is one wake-up of a process. Its durations are counters, which are zero where the system does not have them.

@@ -61,7 +61,7 @@ func TestBurstOfStealTimeOrOnePauseIsNoDisadvantage(t *testing.T) {
 	for _, burst := range []probeStep{stolenStep, {elapsed: 10 * time.Second}} {
 		p := probedProcess{Probe: Probe{IsHolder: true}}
 		healthy := p.runFor(2*sustainedWindow, usualStep)
-		require.False(t, p.runFor(5*time.Second, burst).isDisadvantagedAgainst(healthy))
+		require.False(t, p.runFor(5*time.Second, burst).IsDisadvantagedAgainst(healthy))
 		require.False(t, p.runFor(sampleWindow, usualStep).isThrottledAgainst(healthy))
 	}
 }
@@ -69,8 +69,8 @@ func TestBurstOfStealTimeOrOnePauseIsNoDisadvantage(t *testing.T) {
 func TestShortageThatHasEndedIsNoDisadvantage(t *testing.T) {
 	p := probedProcess{Probe: Probe{IsHolder: true}}
 	healthy := p.runFor(2*sustainedWindow, usualStep)
-	require.True(t, p.runFor(sustainedWindow, stolenStep).isDisadvantagedAgainst(healthy))
-	require.False(t, p.runFor(sampleWindow, usualStep).isDisadvantagedAgainst(healthy))
+	require.True(t, p.runFor(sustainedWindow, stolenStep).IsDisadvantagedAgainst(healthy))
+	require.False(t, p.runFor(sampleWindow, usualStep).IsDisadvantagedAgainst(healthy))
 }
 
 func TestFormerHolderReportsItsShareInTheRole(t *testing.T) {

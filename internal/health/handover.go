@@ -18,7 +18,9 @@ type Candidate struct {
 	Delay time.Duration
 	// QueueDelay is the part of Delay that load causes. It does not keep the role with a holder that is short of CPU.
 	QueueDelay time.Duration
-	CPUShares  CPUShares
+	// MedianDelay includes queues and waits for the CPU, also in a holder.
+	MedianDelay time.Duration
+	CPUShares   CPUShares
 	// IsPreferred selects this candidate among the successors, unless another is clearly faster.
 	IsPreferred bool
 	// Obstacle, if not empty, says why the role cannot move to this process, or for the holder why it cannot leave.
@@ -26,7 +28,8 @@ type Candidate struct {
 }
 
 // isSlowerThan reports whether c has a clearly longer delay than other, is throttled, or with countsSustained is
-// disadvantaged. None of that counts if other has a clearly longer delay or is throttled.
+// disadvantaged and has a clearly longer median delay. Steal time follows load, so by itself it shows no fault. None of
+// that counts if other has a clearly longer delay or is throttled.
 func (c Candidate) isSlowerThan(other Candidate, countsSustained bool) bool {
 	switch {
 	case other.CPUShares.isThrottledAgainst(c.CPUShares):
@@ -35,7 +38,7 @@ func (c Candidate) isSlowerThan(other Candidate, countsSustained bool) bool {
 		return true
 	default:
 		return !IsSlower(other.Delay-other.QueueDelay, c.Delay) && (c.CPUShares.isThrottledAgainst(other.CPUShares) ||
-			(countsSustained && c.CPUShares.isDisadvantagedAgainst(other.CPUShares)))
+			(countsSustained && c.CPUShares.IsDisadvantagedAgainst(other.CPUShares) && IsSlower(c.MedianDelay, other.MedianDelay)))
 	}
 }
 
@@ -49,6 +52,8 @@ func (c Candidate) isBetterThan(other Candidate) bool {
 		return other.IsDisadvantagedAgainst(c)
 	case c.IsPreferred != other.IsPreferred:
 		return c.IsPreferred
+	case c.CPUShares.Recent != other.CPUShares.Recent:
+		return c.CPUShares.Recent > other.CPUShares.Recent
 	default:
 		return c.Delay < other.Delay
 	}

@@ -14,6 +14,10 @@ import (
 // window that this candidate would have to rebuild.
 const takeoverTimeout = timing.HeartbeatInterval
 
+// logReplicaTimeout is how long a vacant standby slot is left to the stores of the commit log, if those outrank a
+// candidate. That would be displaced at once, after it has connected to the log and allocated a conflict window.
+const logReplicaTimeout = timing.HeartbeatInterval
+
 // Arbiter is the lease timer of one store process, as a deterministic state machine. All times
 // are readings of that process's monotonic clock.
 //
@@ -30,6 +34,8 @@ type Arbiter struct {
 	holderLeader, standbyLeader store.LeaderTracker
 	// takeoverEnd is the time until which a ready standby may replace a deposed holder before it is displaced.
 	takeoverEnd time.Duration
+	// standbyVacancyStart is when the standby slot was last vacated.
+	standbyVacancyStart time.Duration
 	// deposedRenewal is that of the standby slot when its process lost the commit log, or zero.
 	deposedRenewal uint64
 	// candidates is in order of registration.
@@ -56,6 +62,9 @@ func (a *Arbiter) Observe(now time.Duration, view *pb.View) {
 	hasSameStandby := store.IsOccupiedBy(previous.GetStandby(), state.Standby.GetCandidate().GetOrigin())
 	if previous.GetHolder() != nil || previous.GetRestoring() || !hasSameStandby {
 		a.vacancyStart = now
+	}
+	if previous.GetStandby() != nil && state.Standby == nil {
+		a.standbyVacancyStart = now
 	}
 	if a.standbyLeader.IsDeposedBy(view, state.Standby) {
 		a.deposedRenewal = state.Standby.Renewal
@@ -98,19 +107,28 @@ func (a *Arbiter) expireSlots(now time.Duration) (updates []*pb.Update) {
 		return nil
 	}
 	holder, standby := a.state.Holder, a.state.Standby
-	if holder != nil && now-a.holderRenewed >= a.leaseDuration {
+	if holder != nil && (now-a.holderRenewed >= a.leaseDuration || a.hasRestarted(holder)) {
 		updates = append(updates, NewVacateUpdate(holder))
 	}
 	isAcquireLate := holder == nil && !a.state.Restoring && now-a.vacancyStart >= timing.ResponseTimeout
 	// A deposed standby has the rank of the new leader's candidate, and would keep that out until it expires.
-	if standby != nil &&
-		(isAcquireLate || standby.Renewal == a.deposedRenewal || now-a.standbyRenewed >= a.leaseDuration/2) {
+	if standby != nil && (isAcquireLate || standby.Renewal == a.deposedRenewal || a.hasRestarted(standby) ||
+		now-a.standbyRenewed >= a.leaseDuration/2) {
 		updates = append(updates, NewVacateUpdate(standby))
 	}
 	if len(updates) > 0 {
 		a.nextVacate = now + timing.SlowPollInterval
 	}
 	return updates
+}
+
+// hasRestarted reports whether slot belongs to an earlier process of the store that runs this arbiter.
+func (a *Arbiter) hasRestarted(slot *pb.Slot) bool {
+	owner := slot.Candidate
+	return owner.GetPlacement() != pb.Candidate_PLACEMENT_UNSPECIFIED && owner.Address != "" &&
+		slices.ContainsFunc(a.candidates, func(r registration) bool {
+			return r.candidate.Address == owner.Address && r.candidate.Origin != owner.Origin
+		})
 }
 
 // selectCandidate prefers the highest rank and then the latest registration: in a rolling
@@ -121,6 +139,10 @@ func (a *Arbiter) selectCandidate(now time.Duration) *pb.Candidate {
 	}
 	var selected *registration
 	minRank := store.GetRank(a.state.Standby.GetCandidate()) + 1
+	if holder := a.state.Holder.GetCandidate(); a.state.Standby == nil && now < a.standbyVacancyStart+logReplicaTimeout &&
+		holder.GetPlacement() >= pb.Candidate_PLACEMENT_LOG_REPLICA {
+		minRank = store.GetRank(&pb.Candidate{Priority: holder.Priority, Placement: pb.Candidate_PLACEMENT_LOG_REPLICA})
+	}
 	for index := range a.candidates {
 		r := &a.candidates[index]
 		rank := store.GetRank(r.candidate)

@@ -116,3 +116,45 @@ func TestNewLeaderLeavesTheTakeoverToAReadyStandby(t *testing.T) {
 		}
 	}
 }
+
+func TestVacantStandbySlotIsFirstLeftToTheStoresOfTheLog(t *testing.T) {
+	for name, test := range map[string]struct {
+		holderPlacement pb.Candidate_Placement
+		candidate       *pb.Candidate
+		expectedDelay   time.Duration
+	}{
+		"node":                {pb.Candidate_PLACEMENT_LOG_LEADER, &pb.Candidate{Priority: 1}, logReplicaTimeout},
+		"store without a log": {pb.Candidate_PLACEMENT_LOG_REPLICA, &pb.Candidate{Priority: 1, Placement: pb.Candidate_PLACEMENT_STORE}, logReplicaTimeout},
+		"log replica":         {pb.Candidate_PLACEMENT_LOG_LEADER, &pb.Candidate{Priority: 1, Placement: pb.Candidate_PLACEMENT_LOG_REPLICA}, 0},
+		"higher priority":     {pb.Candidate_PLACEMENT_LOG_LEADER, &pb.Candidate{Priority: 2}, 0},
+		"holder is a node":    {pb.Candidate_PLACEMENT_UNSPECIFIED, &pb.Candidate{Priority: 1}, 0},
+	} {
+		f, successor := newFixture(t), &pb.Candidate{Origin: 1, Priority: 1, Placement: test.holderPlacement}
+		test.candidate.Origin = 2
+		f.AddCandidate(test.candidate)
+		f.apply(time.Second, pb.Update_KIND_CLAIM_STANDBY, successor)
+		f.apply(time.Second, pb.Update_KIND_ACQUIRE, successor)
+		var delay time.Duration
+		for ; delay < time.Second; delay += timing.TickInterval {
+			if _, offer := f.Tick(time.Second + delay); offer != nil {
+				break
+			}
+		}
+		require.Equal(t, test.expectedDelay, delay, name)
+	}
+}
+
+func TestRestartedStoreVacatesTheSlotOfItsPreviousProcess(t *testing.T) {
+	for _, kind := range []pb.Update_Kind{pb.Update_KIND_ACQUIRE, pb.Update_KIND_CLAIM_STANDBY} {
+		f := newFixture(t)
+		owner := &pb.Candidate{Origin: 1, Priority: 1, Address: "a", Placement: pb.Candidate_PLACEMENT_LOG_REPLICA}
+		f.apply(0, kind, owner)
+		f.AddCandidate(owner)
+		f.AddCandidate(&pb.Candidate{Origin: 2, Priority: 1})
+		require.Empty(t, f.getUpdates(0))
+		f.AddCandidate(&pb.Candidate{Origin: 3, Priority: 1, Address: "a"})
+		updates := f.getUpdates(0)
+		require.Len(t, updates, 1)
+		require.Equal(t, owner.Origin, updates[0].Candidate.Origin)
+	}
+}

@@ -27,9 +27,11 @@ func newOrigin() uint64 { return rand.Uint64() | 1 }
 func newCandidacy(endpoint *wire.Endpoint, origin uint64, config sequencer.Config) *candidacy {
 	c := &candidacy{}
 	stages := activity.NewStageMeter(endpoint.Name, machine.StageSeconds)
+	throughput := activity.NewThroughputMeter(&machine.CommitLatencies)
 	c.publisher = verdict.NewPublisher(endpoint, origin, func() *pb.SequencerStatus {
 		return &pb.SequencerStatus{
 			Stages: stages.GetStages(), QueueDelay: c.GetQueueDelay().Microseconds(), JobPause: c.GetJobPause().Microseconds(),
+			Throughput: throughput.MeasureThroughput(time.Now()),
 		}
 	})
 	onSequencing := config.OnSequencing

@@ -51,7 +51,7 @@ func (n *Node) Commit(ctx context.Context, transaction *txn.Transaction) (*txn.O
 	ctx, cancel := limitContext(ctx, admitted)
 	defer cancel()
 	buffer := entryBuffers.Get().(*txn.Entry)
-	*buffer = txn.EncodeEntryInto(*buffer, transaction, n.origin)
+	*buffer = n.addLabel(txn.EncodeEntryInto(*buffer, transaction, n.origin), transaction.Label)
 	jobCost := transaction.GetJobCost(size)
 	if jobCost > 0 && n.supportsJobEntries() {
 		buffer.SetJobCost(jobCost)
@@ -207,12 +207,19 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry, submitted *subm
 	// Once an attempt has an unknown effect, lastErr is set, and a refusal no longer ends the call.
 	var lastErr error
 	var retry <-chan struct{}
-	// mayHaveCopy says that the queue may have entry twice. A deferral has consumed its copy.
+	// mayHaveCopy says that the queue may have entry twice. The first deferral has consumed its copy.
 	var isRefused, mayHaveCopy bool
 	isLarge := len(entry) > lane.MaxSmallBytes
 	for w.timer.Reset(n.commitLatency.GetTimeout(timing.LinkTimeout)); ; {
 		select {
 		case event := <-w.events:
+			if event.result.Refusal != nil && mayHaveCopy {
+				// The other copy may get an outcome, which a refusal would deny. The resend gets that one, or its own.
+				entry = entry.RequireOutcome()
+				n.waiters.link(w)
+				wakeup.Notify(w.deferred)
+				continue
+			}
 			if event.err == nil {
 				n.limiter.Wakeups.ObserveWakeup(event.receiveTime)
 				latency := time.Since(start)
@@ -221,12 +228,6 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry, submitted *subm
 				if lastErr == nil && fallbackStartAge == 0 && !isLarge &&
 					event.result.Outcome.Status != txn.StatusConflict {
 					n.commitLatency.Observe(latency)
-				}
-				if event.result.Refusal != nil && mayHaveCopy {
-					// The other copy may get an outcome, which a refusal would deny.
-					ctx, cancel := context.WithDeadline(ctx, start.Add(timing.CallTimeout))
-					defer cancel()
-					return n.submitEntry(ctx, txn.EncodeQuery(entry.ID(), n.origin), submitted)
 				}
 				submitted.refusal = event.result.Refusal
 				// This call may have run the entry, and its outcome may have been dropped since.
@@ -250,7 +251,8 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry, submitted *subm
 			mayHaveCopy = true
 			retry, lastSendAge, sent = nil, time.Since(start), n.store.Enqueue(entry, w.deliverFailure)
 		case <-w.deferred:
-			submitted.wasDeferred = true
+			// A new sequencer repeats the requests of the previous one, which may have been followed.
+			mayHaveCopy, submitted.wasDeferred = mayHaveCopy || submitted.wasDeferred, true
 			// Otherwise the enqueue has failed, which leads to a resend too.
 			if sent.Forget() {
 				lastErr, lastSendAge, sent = errDeferred, time.Since(start), n.store.Enqueue(entry, w.deliverFailure)
@@ -259,6 +261,9 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry, submitted *subm
 			age := time.Since(start)
 			if age >= timing.CallTimeout || n.store.IsClosed() {
 				return verdict.Result{}, n.store.NewTimeoutError(ctx, lastErr)
+			}
+			if store.IsPrimary(startState) && !store.IsPrimary(n.getState()) {
+				return verdict.Result{}, txn.ErrUnavailable.Withf("%w", errRoleLost)
 			}
 			sent.ReportLate()
 			n.requestStoreWait()

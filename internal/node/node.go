@@ -43,6 +43,8 @@ type Config struct {
 	OnSequencing func(active bool)
 	// AcceptsLag is that of client.Config.
 	AcceptsLag bool
+	// Archive, if set, is that of the cluster.
+	Archive store.Archive
 
 	// onView, if set, is called after each change of the view. It must not block.
 	onView func()
@@ -53,10 +55,18 @@ type Node struct {
 	origin uint64
 	// acceptsLag is that of Config.
 	acceptsLag bool
-	store      *client.Client
-	candidacy  *candidacy
-	waiters    waiterTable
-	lookups    lookupQueue
+	// archive may be nil.
+	archive store.Archive
+	// watchChanges starts a watch of the log, and of archive if there is one.
+	watchChanges func(context.Context, txn.WatchRequest) (txn.Watcher, error)
+	// recordingTurn admits one request for previous values at a time.
+	recordingTurn chan struct{}
+	// isPaired says that a Pair handles the changes of the cluster's role.
+	isPaired  bool
+	store     *client.Client
+	candidacy *candidacy
+	waiters   waiterTable
+	lookups   lookupQueue
 	// closedKeys spares the sequencer the first attempts that it would refuse.
 	closedKeys closedKeys
 	limiter    *flow.Limiter
@@ -84,7 +94,8 @@ func GetDefaultName() string {
 func Open(ctx context.Context, config Config) (*Node, error) {
 	config.Name = cmp.Or(config.Name, GetDefaultName())
 	n := &Node{
-		origin: newOrigin(), lookups: newLookupQueue(), acceptsLag: config.AcceptsLag,
+		origin: newOrigin(), lookups: newLookupQueue(), acceptsLag: config.AcceptsLag, isPaired: config.onView != nil,
+		archive:         config.Archive,
 		fallbackResends: rate.NewLimiter(fallbackResendRate, fallbackResendRate),
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -104,6 +115,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 			}
 		},
 	})
+	n.watchChanges, n.recordingTurn = n.newFeed(), make(chan struct{}, 1)
 	if err := n.store.Start(ctx); err != nil {
 		n.cancel()
 		return nil, err
@@ -168,9 +180,11 @@ func (n *Node) GetStatus(ctx context.Context) (*pb.StoreStatus, *pb.SequencerSta
 	if err != nil {
 		return nil, nil, err
 	}
-	if !store.IsPrimary(storeStatus.State) {
+	switch role := storeStatus.State.GetReplication().GetRole(); {
+	case role == pb.Replication_ROLE_STANDBY:
+	case role != pb.Replication_ROLE_PRIMARY:
 		storeStatus.Warnings = append(storeStatus.Warnings, store.NewStandbyError(storeStatus.State).Error())
-	} else if storeStatus.Sequencer == nil {
+	case storeStatus.Sequencer == nil:
 		storeStatus.Warnings = append(storeStatus.Warnings, "sequencer did not answer: no link to a sequencer")
 	}
 	return storeStatus, storeStatus.Sequencer, nil

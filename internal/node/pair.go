@@ -21,30 +21,6 @@ import (
 // otherClusterTimeout is how long a starting Pair waits for the second cluster, which may have been promoted.
 const otherClusterTimeout = 2 * time.Second
 
-// StandbyOptions are the settings of a node that concern a standby cluster. They are not in the public configuration,
-// because the standby is unfinished. See journal/standby.md.
-type StandbyOptions struct {
-	// StoreAddresses, if set, are those of the other cluster of a pair. The node then uses whichever is the primary.
-	StoreAddresses []string
-	// RelayAddress, if set, is the relay of this host for that cluster.
-	RelayAddress string
-	// AcceptsLag lets a standby answer the reads of the node. It excludes StoreAddresses.
-	AcceptsLag bool
-}
-
-type standbyOptionsKey struct{}
-
-// WithStandbyOptions returns a context with which seqkv.Open applies options.
-func WithStandbyOptions(ctx context.Context, options StandbyOptions) context.Context {
-	return context.WithValue(ctx, standbyOptionsKey{}, options)
-}
-
-// GetStandbyOptions returns the argument of WithStandbyOptions, or the zero value.
-func GetStandbyOptions(ctx context.Context) StandbyOptions {
-	options, _ := ctx.Value(standbyOptionsKey{}).(StandbyOptions)
-	return options
-}
-
 // Pair is a node of both clusters of a pair. It sends each call to the primary of the highest term that it has heard of,
 // and again to its successor if that takes over meanwhile. It never returns to an earlier term.
 type Pair struct {
@@ -73,15 +49,15 @@ type tenure struct {
 	end       context.CancelFunc
 }
 
-// OpenPair returns once a cluster of the pair is known to be its primary. config has the addresses of one, and options
-// those of the other. Either cluster may be down.
-func OpenPair(ctx context.Context, config Config, options StandbyOptions) (*Pair, error) {
+// OpenPair returns once a cluster of the pair is known to be its primary. config has the addresses of one, and
+// storeAddresses and relayAddress are those of the other. Either cluster may be down.
+func OpenPair(ctx context.Context, config Config, storeAddresses []string, relayAddress string) (*Pair, error) {
 	p := &Pair{}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.beginTenure(nil, false)
 	config.onView = func() { go p.selectPrimary() }
 	other := config
-	other.StoreAddresses, other.RelayAddress = options.StoreAddresses, options.RelayAddress
+	other.StoreAddresses, other.RelayAddress = storeAddresses, relayAddress
 	failures := make(chan error, len(p.sides))
 	for index, sideConfig := range []Config{config, other} {
 		p.tasks.Go(func() { p.maintainSide(index, sideConfig, failures) })
@@ -230,7 +206,7 @@ func callPrimary[Result any](
 			wasInterrupted := !stop() && ctx.Err() == nil
 			cancel()
 			isRefused := errors.Is(err, txn.ErrStandby)
-			if err == nil || (!isRefused && !wasInterrupted) {
+			if err == nil || (!isRefused && !wasInterrupted && !errors.Is(err, errRoleLost)) {
 				return result, mayHaveEffect, err
 			}
 			mayHaveEffect = mayHaveEffect || !isRefused

@@ -77,7 +77,7 @@ func (n *Node) readKeys(ctx context.Context, request txn.ReadRequest) (*txn.Read
 	if err := txn.ValidateKeys(request.Keys); err != nil {
 		return nil, err
 	}
-	storeRequest := &pb.ReadRequest{Keys: request.Keys}
+	storeRequest := &pb.ReadRequest{Keys: request.Keys, OmitsValues: request.KeysOnly}
 	if request.HasReadVersion {
 		storeRequest.Version = new(request.ReadVersion)
 	}
@@ -92,6 +92,10 @@ func (n *Node) readKeys(ctx context.Context, request txn.ReadRequest) (*txn.Read
 	values := txn.NewReader(result.Values)
 	for index, key := range request.Keys {
 		version, value, expireTime := store.UnpackValue(store.ReadValue(&values))
+		if request.KeysOnly {
+			// A store of protocol version 5 has sent it.
+			value = nil
+		}
 		entries[index] = txn.Item{
 			Key: key, Value: value, Version: version, Exists: version != 0, ExpireTime: expireTime,
 		}
@@ -117,7 +121,7 @@ func (n *Node) scanPage(ctx context.Context, request txn.ScanRequest) (*txn.Scan
 	if err != nil {
 		return nil, err
 	}
-	storeRequest := &pb.ReadRequest{Scan: &pb.ScanRange{
+	storeRequest := &pb.ReadRequest{OmitsValues: request.KeysOnly, Scan: &pb.ScanRange{
 		Start: keyRange.Start, End: keyRange.End, Limit: uint32(cmp.Or(request.Limit, txn.MaxScanRows)),
 		Reverse: request.Reverse,
 	}}
@@ -142,6 +146,9 @@ func (n *Node) scanPage(ctx context.Context, request txn.ScanRequest) (*txn.Scan
 			Key: slices.Clip(row.Key), Value: slices.Clip(row.Value), Version: row.Version, Exists: true,
 			ExpireTime: row.ExpireTime,
 		}
+	}
+	if request.KeysOnly {
+		response.ClearValues()
 	}
 	if response.More {
 		response.ContinueKey = bytes.Clone(result.Rows[len(result.Rows)-1].Key)

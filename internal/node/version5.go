@@ -21,3 +21,11 @@ func (n *Node) checkScriptSupport(transaction *txn.Transaction) error {
 func (n *Node) supportsJobEntries() bool {
 	return n.store.GetView().GetState().GetClusterVersion() >= wire.ClusterVersion6
 }
+
+// addLabel drops label while a process may be unable to decode it, so that no commit fails for its label.
+func (n *Node) addLabel(entry txn.Entry, label string) txn.Entry {
+	if label == "" || n.store.GetView().GetState().GetClusterVersion() < wire.ClusterVersion6 {
+		return entry
+	}
+	return entry.InsertLabel(label)
+}

@@ -54,14 +54,19 @@ type waiterTable struct {
 
 func (t *waiterTable) add(id txn.ID, hash txn.Hash) *waiter {
 	w := idleWaiters.Get().(*waiter)
+	w.id, w.hash = id, hash
+	t.link(w)
+	return w
+}
+
+// link makes w, which is not in t, wait for a result.
+func (t *waiterTable) link(w *waiter) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.byID == nil {
 		t.byID = make(map[txn.ID]*waiter)
 	}
-	w.id, w.hash, w.next = id, hash, t.byID[id]
-	t.byID[id] = w
-	return w
+	w.next, t.byID[w.id] = t.byID[w.id], w
 }
 
 // remove ends the wait of w. isReusable means that deliverFailure will not be called any more.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"github.com/seqkv/seqkv/internal/archivefeed"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -11,5 +12,27 @@ func (n *Node) Watch(ctx context.Context, request txn.WatchRequest) (txn.Watcher
 	if err := n.CheckOpen(); err != nil {
 		return nil, err
 	}
-	return n.store.Watch(ctx, request)
+	keyRange, err := request.GetRange()
+	if err != nil || !request.PreviousValues {
+		return n.openPrimaryWatch(ctx, request)
+	}
+	if err := n.RecordPreviousValues(ctx, "", keyRange, watchRecordingDuration); err != nil {
+		return nil, err
+	}
+	watcher, err := n.openPrimaryWatch(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return n.newRecordingWatcher(watcher, keyRange), nil
+}
+
+// newFeed returns Node.watchChanges.
+func (n *Node) newFeed() func(context.Context, txn.WatchRequest) (txn.Watcher, error) {
+	if n.archive == nil {
+		return n.store.Watch
+	}
+	return archivefeed.New(n.ctx, archivefeed.Config{
+		Archive: n.archive, WatchLog: n.store.Watch, GetClusterID: n.store.GetEndpoint().GetClusterID,
+		GetState: n.getState,
+	}).Watch
 }

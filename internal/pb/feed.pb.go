@@ -172,6 +172,67 @@ func (x *ChangeBatch) GetMaxExpireTime() int64 {
 	return 0
 }
 
+// StripeRequest asks for the batches of a store.Stripe after after_sequence. It needs protocol version 6.
+type StripeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterSequence uint64                 `protobuf:"varint,1,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Count         uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StripeRequest) Reset() {
+	*x = StripeRequest{}
+	mi := &file_seqkv_wire_v1_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StripeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StripeRequest) ProtoMessage() {}
+
+func (x *StripeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StripeRequest.ProtoReflect.Descriptor instead.
+func (*StripeRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StripeRequest) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+func (x *StripeRequest) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *StripeRequest) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // WatchRequest starts the watch whose ID is the request ID of its frame.
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -180,14 +241,20 @@ type WatchRequest struct {
 	End          []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	AfterVersion uint64 `protobuf:"varint,3,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
 	// The bytes of events that the store may send before it gets a WatchCredit. It may be negative.
-	Credit        int64 `protobuf:"zigzag64,4,opt,name=credit,proto3" json:"credit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Credit int64 `protobuf:"zigzag64,4,opt,name=credit,proto3" json:"credit,omitempty"`
+	// Keep txn.Change.Previous. From protocol version 6.
+	PreviousValues bool `protobuf:"varint,5,opt,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
+	// The watch does not wait to share a replay. A store may ignore it.
+	IsCatchUp bool `protobuf:"varint,6,opt,name=is_catch_up,json=isCatchUp,proto3" json:"is_catch_up,omitempty"`
+	// The argument of txn.SkipPartitions. A store may ignore it.
+	SkippedPartitions uint64 `protobuf:"fixed64,7,opt,name=skipped_partitions,json=skippedPartitions,proto3" json:"skipped_partitions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_seqkv_wire_v1_feed_proto_msgTypes[1]
+	mi := &file_seqkv_wire_v1_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +266,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_feed_proto_msgTypes[1]
+	mi := &file_seqkv_wire_v1_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +279,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_feed_proto_rawDescGZIP(), []int{1}
+	return file_seqkv_wire_v1_feed_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WatchRequest) GetStart() []byte {
@@ -243,6 +310,27 @@ func (x *WatchRequest) GetCredit() int64 {
 	return 0
 }
 
+func (x *WatchRequest) GetPreviousValues() bool {
+	if x != nil {
+		return x.PreviousValues
+	}
+	return false
+}
+
+func (x *WatchRequest) GetIsCatchUp() bool {
+	if x != nil {
+		return x.IsCatchUp
+	}
+	return false
+}
+
+func (x *WatchRequest) GetSkippedPartitions() uint64 {
+	if x != nil {
+		return x.SkippedPartitions
+	}
+	return 0
+}
+
 // WatchCredit lets the store send further bytes of events.
 type WatchCredit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -253,7 +341,7 @@ type WatchCredit struct {
 
 func (x *WatchCredit) Reset() {
 	*x = WatchCredit{}
-	mi := &file_seqkv_wire_v1_feed_proto_msgTypes[2]
+	mi := &file_seqkv_wire_v1_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +353,7 @@ func (x *WatchCredit) String() string {
 func (*WatchCredit) ProtoMessage() {}
 
 func (x *WatchCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_feed_proto_msgTypes[2]
+	mi := &file_seqkv_wire_v1_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +366,7 @@ func (x *WatchCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchCredit.ProtoReflect.Descriptor instead.
 func (*WatchCredit) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_feed_proto_rawDescGZIP(), []int{2}
+	return file_seqkv_wire_v1_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WatchCredit) GetCredit() int64 {
@@ -309,12 +397,19 @@ const file_seqkv_wire_v1_feed_proto_rawDesc = "" +
 	"\x10expiry_clock_lag\x18\x1e \x01(\x03H\x00R\x0eexpiryClockLag\x88\x01\x01\x12'\n" +
 	"\x0fexpired_through\x18\x1f \x01(\x03R\x0eexpiredThrough\x12&\n" +
 	"\x0fmax_expire_time\x18  \x01(\x03R\rmaxExpireTimeB\x13\n" +
-	"\x11_expiry_clock_lag\"s\n" +
+	"\x11_expiry_clock_lag\"b\n" +
+	"\rStripeRequest\x12%\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xeb\x01\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12#\n" +
 	"\rafter_version\x18\x03 \x01(\x04R\fafterVersion\x12\x16\n" +
-	"\x06credit\x18\x04 \x01(\x12R\x06credit\"%\n" +
+	"\x06credit\x18\x04 \x01(\x12R\x06credit\x12'\n" +
+	"\x0fprevious_values\x18\x05 \x01(\bR\x0epreviousValues\x12\x1e\n" +
+	"\vis_catch_up\x18\x06 \x01(\bR\tisCatchUp\x12-\n" +
+	"\x12skipped_partitions\x18\a \x01(\x06R\x11skippedPartitions\"%\n" +
 	"\vWatchCredit\x12\x16\n" +
 	"\x06credit\x18\x01 \x01(\x03R\x06creditB$Z\"github.com/seqkv/seqkv/internal/pbb\x06proto3"
 
@@ -330,11 +425,12 @@ func file_seqkv_wire_v1_feed_proto_rawDescGZIP() []byte {
 	return file_seqkv_wire_v1_feed_proto_rawDescData
 }
 
-var file_seqkv_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_seqkv_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_seqkv_wire_v1_feed_proto_goTypes = []any{
-	(*ChangeBatch)(nil),  // 0: seqkv.wire.v1.ChangeBatch
-	(*WatchRequest)(nil), // 1: seqkv.wire.v1.WatchRequest
-	(*WatchCredit)(nil),  // 2: seqkv.wire.v1.WatchCredit
+	(*ChangeBatch)(nil),   // 0: seqkv.wire.v1.ChangeBatch
+	(*StripeRequest)(nil), // 1: seqkv.wire.v1.StripeRequest
+	(*WatchRequest)(nil),  // 2: seqkv.wire.v1.WatchRequest
+	(*WatchCredit)(nil),   // 3: seqkv.wire.v1.WatchCredit
 }
 var file_seqkv_wire_v1_feed_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -356,7 +452,7 @@ func file_seqkv_wire_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_wire_v1_feed_proto_rawDesc), len(file_seqkv_wire_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

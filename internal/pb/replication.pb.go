@@ -100,14 +100,18 @@ const (
 	ReplicationUpdate_ACTION_RENEW ReplicationUpdate_Action = 6
 	// On a primary: fences it for a switch to peer.
 	ReplicationUpdate_ACTION_FENCE ReplicationUpdate_Action = 7
-	// On a standby: makes it the primary, if it has applied position, at which peer is fenced.
+	// On a standby: makes it the primary, if it has applied position, at which peer is released.
 	ReplicationUpdate_ACTION_TAKE_OVER ReplicationUpdate_Action = 8
 	// On a former primary: tells it of succession, by which peer became the primary of term.
 	ReplicationUpdate_ACTION_YIELD ReplicationUpdate_Action = 9
-	// On a primary: records that its predecessor has applied ACTION_YIELD.
+	// On a primary: records that the predecessor peer has applied ACTION_YIELD.
 	ReplicationUpdate_ACTION_END_SUCCESSION ReplicationUpdate_Action = 10
-	// On a standby: gives up its state, and copies peer again.
-	ReplicationUpdate_ACTION_REPEAT_COPY ReplicationUpdate_Action = 11
+	// On a standby: gives up its Fallback.
+	ReplicationUpdate_ACTION_DISCARD_FALLBACK ReplicationUpdate_Action = 11
+	// On a fenced primary: allows peer to take over. It excludes ACTION_CANCEL_SWITCH.
+	ReplicationUpdate_ACTION_RELEASE ReplicationUpdate_Action = 30
+	// On a fenced primary that is not released: makes it the primary again, in the same term.
+	ReplicationUpdate_ACTION_CANCEL_SWITCH ReplicationUpdate_Action = 31
 )
 
 // Enum value maps for ReplicationUpdate_Action.
@@ -124,21 +128,25 @@ var (
 		8:  "ACTION_TAKE_OVER",
 		9:  "ACTION_YIELD",
 		10: "ACTION_END_SUCCESSION",
-		11: "ACTION_REPEAT_COPY",
+		11: "ACTION_DISCARD_FALLBACK",
+		30: "ACTION_RELEASE",
+		31: "ACTION_CANCEL_SWITCH",
 	}
 	ReplicationUpdate_Action_value = map[string]int32{
-		"ACTION_READ":           0,
-		"ACTION_ATTACH":         1,
-		"ACTION_DETACH":         2,
-		"ACTION_REPORT":         3,
-		"ACTION_BEGIN_COPY":     4,
-		"ACTION_ACQUIRE":        5,
-		"ACTION_RENEW":          6,
-		"ACTION_FENCE":          7,
-		"ACTION_TAKE_OVER":      8,
-		"ACTION_YIELD":          9,
-		"ACTION_END_SUCCESSION": 10,
-		"ACTION_REPEAT_COPY":    11,
+		"ACTION_READ":             0,
+		"ACTION_ATTACH":           1,
+		"ACTION_DETACH":           2,
+		"ACTION_REPORT":           3,
+		"ACTION_BEGIN_COPY":       4,
+		"ACTION_ACQUIRE":          5,
+		"ACTION_RENEW":            6,
+		"ACTION_FENCE":            7,
+		"ACTION_TAKE_OVER":        8,
+		"ACTION_YIELD":            9,
+		"ACTION_END_SUCCESSION":   10,
+		"ACTION_DISCARD_FALLBACK": 11,
+		"ACTION_RELEASE":          30,
+		"ACTION_CANCEL_SWITCH":    31,
 	}
 )
 
@@ -166,7 +174,7 @@ func (x ReplicationUpdate_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicationUpdate_Action.Descriptor instead.
 func (ReplicationUpdate_Action) EnumDescriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_replication_proto_rawDescGZIP(), []int{6, 0}
+	return file_seqkv_wire_v1_replication_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Replication is the part of State that says which of two clusters takes commits.
@@ -194,7 +202,18 @@ type Replication struct {
 	// Set if a promotion began the term.
 	Promotion *Promotion `protobuf:"bytes,11,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	// The ID of the first primary, which all clusters that descend from it have.
-	LineageId     string `protobuf:"bytes,12,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	LineageId string `protobuf:"bytes,12,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	// Only on a standby that is replacing a complete state by a new copy.
+	Fallback *Fallback `protobuf:"bytes,13,opt,name=fallback,proto3" json:"fallback,omitempty"`
+	// The promotions of earlier terms that their predecessors have not confirmed, oldest first. A standby has those of its
+	// primary as of its last renewal.
+	Inherited []*Succession `protobuf:"bytes,14,rep,name=inherited,proto3" json:"inherited,omitempty"`
+	// On a standby: the size below which the rows of a copy go through the log, or zero for the default.
+	MinBulkBytes int64 `protobuf:"varint,15,opt,name=min_bulk_bytes,json=minBulkBytes,proto3" json:"min_bulk_bytes,omitempty"`
+	// On a fenced primary: peer may take over, so the switch can no longer be canceled.
+	IsReleased bool `protobuf:"varint,30,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
+	// The number of switches that this cluster has canceled, in all terms.
+	CancelCount   uint64 `protobuf:"varint,31,opt,name=cancel_count,json=cancelCount,proto3" json:"cancel_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,13 +332,50 @@ func (x *Replication) GetLineageId() string {
 	return ""
 }
 
+func (x *Replication) GetFallback() *Fallback {
+	if x != nil {
+		return x.Fallback
+	}
+	return nil
+}
+
+func (x *Replication) GetInherited() []*Succession {
+	if x != nil {
+		return x.Inherited
+	}
+	return nil
+}
+
+func (x *Replication) GetMinBulkBytes() int64 {
+	if x != nil {
+		return x.MinBulkBytes
+	}
+	return 0
+}
+
+func (x *Replication) GetIsReleased() bool {
+	if x != nil {
+		return x.IsReleased
+	}
+	return false
+}
+
+func (x *Replication) GetCancelCount() uint64 {
+	if x != nil {
+		return x.CancelCount
+	}
+	return 0
+}
+
 // Promotion is the gap in the versions of a promoted cluster.
 type Promotion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LastVersion   uint64                 `protobuf:"varint,1,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	BaseVersion   uint64                 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	LastVersion uint64                 `protobuf:"varint,1,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	BaseVersion uint64                 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// The batch of the promotion, if that has returned to a Fallback.
+	ReturnSequence uint64 `protobuf:"varint,3,opt,name=return_sequence,json=returnSequence,proto3" json:"return_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Promotion) Reset() {
@@ -366,6 +422,93 @@ func (x *Promotion) GetBaseVersion() uint64 {
 	return 0
 }
 
+func (x *Promotion) GetReturnSequence() uint64 {
+	if x != nil {
+		return x.ReturnSequence
+	}
+	return 0
+}
+
+// Fallback is the last complete state of a standby. Each store keeps its storage as of that batch until the new copy
+// is complete, and a promotion returns to it.
+type Fallback struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The batch of the standby.
+	Sequence       uint64               `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Position       *ReplicationPosition `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	ExpiredThrough int64                `protobuf:"varint,3,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
+	// The time and the lag of State.commit_clock, or zero without one.
+	ExpiryTime    int64 `protobuf:"varint,4,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	ExpiryLag     int64 `protobuf:"varint,5,opt,name=expiry_lag,json=expiryLag,proto3" json:"expiry_lag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fallback) Reset() {
+	*x = Fallback{}
+	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fallback) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fallback) ProtoMessage() {}
+
+func (x *Fallback) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fallback.ProtoReflect.Descriptor instead.
+func (*Fallback) Descriptor() ([]byte, []int) {
+	return file_seqkv_wire_v1_replication_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Fallback) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Fallback) GetPosition() *ReplicationPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *Fallback) GetExpiredThrough() int64 {
+	if x != nil {
+		return x.ExpiredThrough
+	}
+	return 0
+}
+
+func (x *Fallback) GetExpiryTime() int64 {
+	if x != nil {
+		return x.ExpiryTime
+	}
+	return 0
+}
+
+func (x *Fallback) GetExpiryLag() int64 {
+	if x != nil {
+		return x.ExpiryLag
+	}
+	return 0
+}
+
 // PeerCluster is the other cluster of a pair.
 type PeerCluster struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -378,7 +521,7 @@ type PeerCluster struct {
 
 func (x *PeerCluster) Reset() {
 	*x = PeerCluster{}
-	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[2]
+	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +533,7 @@ func (x *PeerCluster) String() string {
 func (*PeerCluster) ProtoMessage() {}
 
 func (x *PeerCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[2]
+	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +546,7 @@ func (x *PeerCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerCluster.ProtoReflect.Descriptor instead.
 func (*PeerCluster) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_replication_proto_rawDescGZIP(), []int{2}
+	return file_seqkv_wire_v1_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PeerCluster) GetClusterId() string {
@@ -437,7 +580,7 @@ type ReplicationPosition struct {
 
 func (x *ReplicationPosition) Reset() {
 	*x = ReplicationPosition{}
-	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[3]
+	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +592,7 @@ func (x *ReplicationPosition) String() string {
 func (*ReplicationPosition) ProtoMessage() {}
 
 func (x *ReplicationPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[3]
+	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +605,7 @@ func (x *ReplicationPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicationPosition.ProtoReflect.Descriptor instead.
 func (*ReplicationPosition) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_replication_proto_rawDescGZIP(), []int{3}
+	return file_seqkv_wire_v1_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicationPosition) GetSequence() uint64 {
@@ -499,17 +642,17 @@ type CopyProgress struct {
 	// It has the keys below row_end, or with has_all_rows every key.
 	RowEnd     []byte `protobuf:"bytes,1,opt,name=row_end,json=rowEnd,proto3" json:"row_end,omitempty"`
 	HasAllRows bool   `protobuf:"varint,2,opt,name=has_all_rows,json=hasAllRows,proto3" json:"has_all_rows,omitempty"`
-	// It has the outcomes of the IDs below outcome_end.
-	OutcomeEnd []byte `protobuf:"bytes,3,opt,name=outcome_end,json=outcomeEnd,proto3" json:"outcome_end,omitempty"`
-	// The size below which rows go through the log, and the least size of a bulk load.
-	MinBulkBytes  int64 `protobuf:"varint,4,opt,name=min_bulk_bytes,json=minBulkBytes,proto3" json:"min_bulk_bytes,omitempty"`
+	// The start and the end of each range of IDs whose outcomes it may lack, in ascending order. None means all IDs.
+	OutcomeBounds [][]byte `protobuf:"bytes,5,rep,name=outcome_bounds,json=outcomeBounds,proto3" json:"outcome_bounds,omitempty"`
+	// No ID whose outcome precedes the feed is dated after it.
+	MaxIdTime     int64 `protobuf:"varint,6,opt,name=max_id_time,json=maxIdTime,proto3" json:"max_id_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyProgress) Reset() {
 	*x = CopyProgress{}
-	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[4]
+	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +664,7 @@ func (x *CopyProgress) String() string {
 func (*CopyProgress) ProtoMessage() {}
 
 func (x *CopyProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[4]
+	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +677,7 @@ func (x *CopyProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyProgress.ProtoReflect.Descriptor instead.
 func (*CopyProgress) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_replication_proto_rawDescGZIP(), []int{4}
+	return file_seqkv_wire_v1_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CopyProgress) GetRowEnd() []byte {
@@ -551,16 +694,16 @@ func (x *CopyProgress) GetHasAllRows() bool {
 	return false
 }
 
-func (x *CopyProgress) GetOutcomeEnd() []byte {
+func (x *CopyProgress) GetOutcomeBounds() [][]byte {
 	if x != nil {
-		return x.OutcomeEnd
+		return x.OutcomeBounds
 	}
 	return nil
 }
 
-func (x *CopyProgress) GetMinBulkBytes() int64 {
+func (x *CopyProgress) GetMaxIdTime() int64 {
 	if x != nil {
-		return x.MinBulkBytes
+		return x.MaxIdTime
 	}
 	return 0
 }
@@ -576,14 +719,18 @@ type Succession struct {
 	// The successor's batch that ends at version.
 	SuccessorSequence uint64 `protobuf:"varint,4,opt,name=successor_sequence,json=successorSequence,proto3" json:"successor_sequence,omitempty"`
 	// The predecessor may have commits after version.
-	IsPromotion   bool `protobuf:"varint,5,opt,name=is_promotion,json=isPromotion,proto3" json:"is_promotion,omitempty"`
+	IsPromotion bool `protobuf:"varint,5,opt,name=is_promotion,json=isPromotion,proto3" json:"is_promotion,omitempty"`
+	// The cluster that was promoted.
+	SuccessorId string `protobuf:"bytes,6,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
+	// For a promotion: a transaction whose ID is dated from this time on may have run in both clusters.
+	RestoreTime   int64 `protobuf:"varint,7,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[5]
+	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +742,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[5]
+	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +755,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_replication_proto_rawDescGZIP(), []int{5}
+	return file_seqkv_wire_v1_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Succession) GetPredecessor() *PeerCluster {
@@ -646,6 +793,20 @@ func (x *Succession) GetIsPromotion() bool {
 	return false
 }
 
+func (x *Succession) GetSuccessorId() string {
+	if x != nil {
+		return x.SuccessorId
+	}
+	return ""
+}
+
+func (x *Succession) GetRestoreTime() int64 {
+	if x != nil {
+		return x.RestoreTime
+	}
+	return 0
+}
+
 // ReplicationUpdate is the body of an Update of KIND_REPLICATION. See store.applyReplicationUpdate.
 type ReplicationUpdate struct {
 	state  protoimpl.MessageState   `protogen:"open.v1"`
@@ -660,15 +821,17 @@ type ReplicationUpdate struct {
 	Succession       *Succession          `protobuf:"bytes,8,opt,name=succession,proto3" json:"succession,omitempty"`
 	// For a cluster that has none.
 	LineageId string `protobuf:"bytes,9,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
-	// ACTION_BEGIN_COPY and ACTION_REPEAT_COPY: that of CopyProgress.
-	MinBulkBytes  int64 `protobuf:"varint,10,opt,name=min_bulk_bytes,json=minBulkBytes,proto3" json:"min_bulk_bytes,omitempty"`
+	// For ACTION_BEGIN_COPY.
+	MinBulkBytes int64 `protobuf:"varint,10,opt,name=min_bulk_bytes,json=minBulkBytes,proto3" json:"min_bulk_bytes,omitempty"`
+	// For ACTION_RENEW and ACTION_TAKE_OVER: store.ListUnfenced of the primary.
+	Inherited     []*Succession `protobuf:"bytes,11,rep,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicationUpdate) Reset() {
 	*x = ReplicationUpdate{}
-	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[6]
+	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +843,7 @@ func (x *ReplicationUpdate) String() string {
 func (*ReplicationUpdate) ProtoMessage() {}
 
 func (x *ReplicationUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[6]
+	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +856,7 @@ func (x *ReplicationUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicationUpdate.ProtoReflect.Descriptor instead.
 func (*ReplicationUpdate) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_replication_proto_rawDescGZIP(), []int{6}
+	return file_seqkv_wire_v1_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicationUpdate) GetAction() ReplicationUpdate_Action {
@@ -766,6 +929,13 @@ func (x *ReplicationUpdate) GetMinBulkBytes() int64 {
 	return 0
 }
 
+func (x *ReplicationUpdate) GetInherited() []*Succession {
+	if x != nil {
+		return x.Inherited
+	}
+	return nil
+}
+
 // ReplicatedChanges is the part of a standby's Batch that comes from the primary.
 type ReplicatedChanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -777,14 +947,22 @@ type ReplicatedChanges struct {
 	// Replication.copy after the batch.
 	Copy *CopyProgress `protobuf:"bytes,4,opt,name=copy,proto3" json:"copy,omitempty"`
 	// The batch starts a new history, in which this cluster is the primary.
-	IsPromotion   bool `protobuf:"varint,5,opt,name=is_promotion,json=isPromotion,proto3" json:"is_promotion,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPromotion bool `protobuf:"varint,5,opt,name=is_promotion,json=isPromotion,proto3" json:"is_promotion,omitempty"`
+	// The batch makes the state before it the Fallback, and begins a new copy.
+	BeginsNewCopy bool `protobuf:"varint,20,opt,name=begins_new_copy,json=beginsNewCopy,proto3" json:"begins_new_copy,omitempty"`
+	// For a promotion: Fallback.sequence, or zero without one.
+	FallbackSequence uint64 `protobuf:"varint,21,opt,name=fallback_sequence,json=fallbackSequence,proto3" json:"fallback_sequence,omitempty"`
+	// For a promotion: Succession.successor_id.
+	ClusterId string `protobuf:"bytes,22,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// events is one block of wire.AppendCompressed.
+	HasCompressedEvents bool `protobuf:"varint,23,opt,name=has_compressed_events,json=hasCompressedEvents,proto3" json:"has_compressed_events,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicatedChanges) Reset() {
 	*x = ReplicatedChanges{}
-	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[7]
+	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +974,7 @@ func (x *ReplicatedChanges) String() string {
 func (*ReplicatedChanges) ProtoMessage() {}
 
 func (x *ReplicatedChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[7]
+	mi := &file_seqkv_wire_v1_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +987,7 @@ func (x *ReplicatedChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicatedChanges.ProtoReflect.Descriptor instead.
 func (*ReplicatedChanges) Descriptor() ([]byte, []int) {
-	return file_seqkv_wire_v1_replication_proto_rawDescGZIP(), []int{7}
+	return file_seqkv_wire_v1_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicatedChanges) GetEvents() []byte {
@@ -847,11 +1025,39 @@ func (x *ReplicatedChanges) GetIsPromotion() bool {
 	return false
 }
 
+func (x *ReplicatedChanges) GetBeginsNewCopy() bool {
+	if x != nil {
+		return x.BeginsNewCopy
+	}
+	return false
+}
+
+func (x *ReplicatedChanges) GetFallbackSequence() uint64 {
+	if x != nil {
+		return x.FallbackSequence
+	}
+	return 0
+}
+
+func (x *ReplicatedChanges) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *ReplicatedChanges) GetHasCompressedEvents() bool {
+	if x != nil {
+		return x.HasCompressedEvents
+	}
+	return false
+}
+
 var File_seqkv_wire_v1_replication_proto protoreflect.FileDescriptor
 
 const file_seqkv_wire_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x1fseqkv/wire/v1/replication.proto\x12\rseqkv.wire.v1\"\xe5\x04\n" +
+	"\x1fseqkv/wire/v1/replication.proto\x12\rseqkv.wire.v1\"\xbd\x06\n" +
 	"\vReplication\x123\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x1f.seqkv.wire.v1.Replication.RoleR\x04role\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
@@ -868,15 +1074,30 @@ const file_seqkv_wire_v1_replication_proto_rawDesc = "" +
 	" \x01(\x04R\arenewal\x126\n" +
 	"\tpromotion\x18\v \x01(\v2\x18.seqkv.wire.v1.PromotionR\tpromotion\x12\x1d\n" +
 	"\n" +
-	"lineage_id\x18\f \x01(\tR\tlineageId\"M\n" +
+	"lineage_id\x18\f \x01(\tR\tlineageId\x123\n" +
+	"\bfallback\x18\r \x01(\v2\x17.seqkv.wire.v1.FallbackR\bfallback\x127\n" +
+	"\tinherited\x18\x0e \x03(\v2\x19.seqkv.wire.v1.SuccessionR\tinherited\x12$\n" +
+	"\x0emin_bulk_bytes\x18\x0f \x01(\x03R\fminBulkBytes\x12\x1f\n" +
+	"\vis_released\x18\x1e \x01(\bR\n" +
+	"isReleased\x12!\n" +
+	"\fcancel_count\x18\x1f \x01(\x04R\vcancelCount\"M\n" +
 	"\x04Role\x12\x10\n" +
 	"\fROLE_PRIMARY\x10\x00\x12\x10\n" +
 	"\fROLE_STANDBY\x10\x01\x12\x0f\n" +
 	"\vROLE_FENCED\x10\x02\x12\x10\n" +
-	"\fROLE_DEPOSED\x10\x03\"Q\n" +
+	"\fROLE_DEPOSED\x10\x03\"z\n" +
 	"\tPromotion\x12!\n" +
 	"\flast_version\x18\x01 \x01(\x04R\vlastVersion\x12!\n" +
-	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"J\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x12'\n" +
+	"\x0freturn_sequence\x18\x03 \x01(\x04R\x0ereturnSequence\"\xcf\x01\n" +
+	"\bFallback\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
+	"\bposition\x18\x02 \x01(\v2\".seqkv.wire.v1.ReplicationPositionR\bposition\x12'\n" +
+	"\x0fexpired_through\x18\x03 \x01(\x03R\x0eexpiredThrough\x12\x1f\n" +
+	"\vexpiry_time\x18\x04 \x01(\x03R\n" +
+	"expiryTime\x12\x1d\n" +
+	"\n" +
+	"expiry_lag\x18\x05 \x01(\x03R\texpiryLag\"J\n" +
 	"\vPeerCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1c\n" +
@@ -886,21 +1107,22 @@ const file_seqkv_wire_v1_replication_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x1d\n" +
 	"\n" +
-	"clock_lead\x18\x04 \x01(\x03R\tclockLead\"\x90\x01\n" +
+	"clock_lead\x18\x04 \x01(\x03R\tclockLead\"\x9c\x01\n" +
 	"\fCopyProgress\x12\x17\n" +
 	"\arow_end\x18\x01 \x01(\fR\x06rowEnd\x12 \n" +
 	"\fhas_all_rows\x18\x02 \x01(\bR\n" +
-	"hasAllRows\x12\x1f\n" +
-	"\voutcome_end\x18\x03 \x01(\fR\n" +
-	"outcomeEnd\x12$\n" +
-	"\x0emin_bulk_bytes\x18\x04 \x01(\x03R\fminBulkBytes\"\xe9\x01\n" +
+	"hasAllRows\x12%\n" +
+	"\x0eoutcome_bounds\x18\x05 \x03(\fR\routcomeBounds\x12\x1e\n" +
+	"\vmax_id_time\x18\x06 \x01(\x03R\tmaxIdTimeJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xaf\x02\n" +
 	"\n" +
 	"Succession\x12<\n" +
 	"\vpredecessor\x18\x01 \x01(\v2\x1a.seqkv.wire.v1.PeerClusterR\vpredecessor\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
 	"\x14predecessor_sequence\x18\x03 \x01(\x04R\x13predecessorSequence\x12-\n" +
 	"\x12successor_sequence\x18\x04 \x01(\x04R\x11successorSequence\x12!\n" +
-	"\fis_promotion\x18\x05 \x01(\bR\visPromotion\"\xca\x05\n" +
+	"\fis_promotion\x18\x05 \x01(\bR\visPromotion\x12!\n" +
+	"\fsuccessor_id\x18\x06 \x01(\tR\vsuccessorId\x12!\n" +
+	"\frestore_time\x18\a \x01(\x03R\vrestoreTime\"\xb6\x06\n" +
 	"\x11ReplicationUpdate\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.seqkv.wire.v1.ReplicationUpdate.ActionR\x06action\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
@@ -915,7 +1137,8 @@ const file_seqkv_wire_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"lineage_id\x18\t \x01(\tR\tlineageId\x12$\n" +
 	"\x0emin_bulk_bytes\x18\n" +
-	" \x01(\x03R\fminBulkBytes\"\xfc\x01\n" +
+	" \x01(\x03R\fminBulkBytes\x127\n" +
+	"\tinherited\x18\v \x03(\v2\x19.seqkv.wire.v1.SuccessionR\tinherited\"\xaf\x02\n" +
 	"\x06Action\x12\x0f\n" +
 	"\vACTION_READ\x10\x00\x12\x11\n" +
 	"\rACTION_ATTACH\x10\x01\x12\x11\n" +
@@ -928,14 +1151,21 @@ const file_seqkv_wire_v1_replication_proto_rawDesc = "" +
 	"\x10ACTION_TAKE_OVER\x10\b\x12\x10\n" +
 	"\fACTION_YIELD\x10\t\x12\x19\n" +
 	"\x15ACTION_END_SUCCESSION\x10\n" +
-	"\x12\x16\n" +
-	"\x12ACTION_REPEAT_COPY\x10\v\"\xdb\x01\n" +
+	"\x12\x1b\n" +
+	"\x17ACTION_DISCARD_FALLBACK\x10\v\x12\x12\n" +
+	"\x0eACTION_RELEASE\x10\x1e\x12\x18\n" +
+	"\x14ACTION_CANCEL_SWITCH\x10\x1f\"\x83\x03\n" +
 	"\x11ReplicatedChanges\x12\x16\n" +
 	"\x06events\x18\x01 \x01(\fR\x06events\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x01(\fR\boutcomes\x12>\n" +
 	"\bposition\x18\x03 \x01(\v2\".seqkv.wire.v1.ReplicationPositionR\bposition\x12/\n" +
 	"\x04copy\x18\x04 \x01(\v2\x1b.seqkv.wire.v1.CopyProgressR\x04copy\x12!\n" +
-	"\fis_promotion\x18\x05 \x01(\bR\visPromotionB$Z\"github.com/seqkv/seqkv/internal/pbb\x06proto3"
+	"\fis_promotion\x18\x05 \x01(\bR\visPromotion\x12&\n" +
+	"\x0fbegins_new_copy\x18\x14 \x01(\bR\rbeginsNewCopy\x12+\n" +
+	"\x11fallback_sequence\x18\x15 \x01(\x04R\x10fallbackSequence\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x16 \x01(\tR\tclusterId\x122\n" +
+	"\x15has_compressed_events\x18\x17 \x01(\bR\x13hasCompressedEventsB$Z\"github.com/seqkv/seqkv/internal/pbb\x06proto3"
 
 var (
 	file_seqkv_wire_v1_replication_proto_rawDescOnce sync.Once
@@ -950,38 +1180,43 @@ func file_seqkv_wire_v1_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_wire_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_seqkv_wire_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_seqkv_wire_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_seqkv_wire_v1_replication_proto_goTypes = []any{
 	(Replication_Role)(0),         // 0: seqkv.wire.v1.Replication.Role
 	(ReplicationUpdate_Action)(0), // 1: seqkv.wire.v1.ReplicationUpdate.Action
 	(*Replication)(nil),           // 2: seqkv.wire.v1.Replication
 	(*Promotion)(nil),             // 3: seqkv.wire.v1.Promotion
-	(*PeerCluster)(nil),           // 4: seqkv.wire.v1.PeerCluster
-	(*ReplicationPosition)(nil),   // 5: seqkv.wire.v1.ReplicationPosition
-	(*CopyProgress)(nil),          // 6: seqkv.wire.v1.CopyProgress
-	(*Succession)(nil),            // 7: seqkv.wire.v1.Succession
-	(*ReplicationUpdate)(nil),     // 8: seqkv.wire.v1.ReplicationUpdate
-	(*ReplicatedChanges)(nil),     // 9: seqkv.wire.v1.ReplicatedChanges
+	(*Fallback)(nil),              // 4: seqkv.wire.v1.Fallback
+	(*PeerCluster)(nil),           // 5: seqkv.wire.v1.PeerCluster
+	(*ReplicationPosition)(nil),   // 6: seqkv.wire.v1.ReplicationPosition
+	(*CopyProgress)(nil),          // 7: seqkv.wire.v1.CopyProgress
+	(*Succession)(nil),            // 8: seqkv.wire.v1.Succession
+	(*ReplicationUpdate)(nil),     // 9: seqkv.wire.v1.ReplicationUpdate
+	(*ReplicatedChanges)(nil),     // 10: seqkv.wire.v1.ReplicatedChanges
 }
 var file_seqkv_wire_v1_replication_proto_depIdxs = []int32{
 	0,  // 0: seqkv.wire.v1.Replication.role:type_name -> seqkv.wire.v1.Replication.Role
-	4,  // 1: seqkv.wire.v1.Replication.peer:type_name -> seqkv.wire.v1.PeerCluster
-	5,  // 2: seqkv.wire.v1.Replication.position:type_name -> seqkv.wire.v1.ReplicationPosition
-	6,  // 3: seqkv.wire.v1.Replication.copy:type_name -> seqkv.wire.v1.CopyProgress
-	7,  // 4: seqkv.wire.v1.Replication.succession:type_name -> seqkv.wire.v1.Succession
+	5,  // 1: seqkv.wire.v1.Replication.peer:type_name -> seqkv.wire.v1.PeerCluster
+	6,  // 2: seqkv.wire.v1.Replication.position:type_name -> seqkv.wire.v1.ReplicationPosition
+	7,  // 3: seqkv.wire.v1.Replication.copy:type_name -> seqkv.wire.v1.CopyProgress
+	8,  // 4: seqkv.wire.v1.Replication.succession:type_name -> seqkv.wire.v1.Succession
 	3,  // 5: seqkv.wire.v1.Replication.promotion:type_name -> seqkv.wire.v1.Promotion
-	4,  // 6: seqkv.wire.v1.Succession.predecessor:type_name -> seqkv.wire.v1.PeerCluster
-	1,  // 7: seqkv.wire.v1.ReplicationUpdate.action:type_name -> seqkv.wire.v1.ReplicationUpdate.Action
-	4,  // 8: seqkv.wire.v1.ReplicationUpdate.peer:type_name -> seqkv.wire.v1.PeerCluster
-	5,  // 9: seqkv.wire.v1.ReplicationUpdate.position:type_name -> seqkv.wire.v1.ReplicationPosition
-	7,  // 10: seqkv.wire.v1.ReplicationUpdate.succession:type_name -> seqkv.wire.v1.Succession
-	5,  // 11: seqkv.wire.v1.ReplicatedChanges.position:type_name -> seqkv.wire.v1.ReplicationPosition
-	6,  // 12: seqkv.wire.v1.ReplicatedChanges.copy:type_name -> seqkv.wire.v1.CopyProgress
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 6: seqkv.wire.v1.Replication.fallback:type_name -> seqkv.wire.v1.Fallback
+	8,  // 7: seqkv.wire.v1.Replication.inherited:type_name -> seqkv.wire.v1.Succession
+	6,  // 8: seqkv.wire.v1.Fallback.position:type_name -> seqkv.wire.v1.ReplicationPosition
+	5,  // 9: seqkv.wire.v1.Succession.predecessor:type_name -> seqkv.wire.v1.PeerCluster
+	1,  // 10: seqkv.wire.v1.ReplicationUpdate.action:type_name -> seqkv.wire.v1.ReplicationUpdate.Action
+	5,  // 11: seqkv.wire.v1.ReplicationUpdate.peer:type_name -> seqkv.wire.v1.PeerCluster
+	6,  // 12: seqkv.wire.v1.ReplicationUpdate.position:type_name -> seqkv.wire.v1.ReplicationPosition
+	8,  // 13: seqkv.wire.v1.ReplicationUpdate.succession:type_name -> seqkv.wire.v1.Succession
+	8,  // 14: seqkv.wire.v1.ReplicationUpdate.inherited:type_name -> seqkv.wire.v1.Succession
+	6,  // 15: seqkv.wire.v1.ReplicatedChanges.position:type_name -> seqkv.wire.v1.ReplicationPosition
+	7,  // 16: seqkv.wire.v1.ReplicatedChanges.copy:type_name -> seqkv.wire.v1.CopyProgress
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_replication_proto_init() }
@@ -995,7 +1230,7 @@ func file_seqkv_wire_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_wire_v1_replication_proto_rawDesc), len(file_seqkv_wire_v1_replication_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -82,16 +82,18 @@ func (Candidate_Placement) EnumDescriptor() ([]byte, []int) {
 type Update_Kind int32
 
 const (
-	Update_KIND_UNSPECIFIED   Update_Kind = 0
-	Update_KIND_CLAIM_STANDBY Update_Kind = 1
-	Update_KIND_ACQUIRE       Update_Kind = 2
-	Update_KIND_RENEW         Update_Kind = 3
-	Update_KIND_VACATE        Update_Kind = 4
-	Update_KIND_FINALIZE      Update_Kind = 5
-	Update_KIND_BEGIN_RESTORE Update_Kind = 6
-	Update_KIND_ADVANCE_CLOCK Update_Kind = 7
-	Update_KIND_BULK_LOAD     Update_Kind = 20
-	Update_KIND_REPLICATION   Update_Kind = 30
+	Update_KIND_UNSPECIFIED      Update_Kind = 0
+	Update_KIND_CLAIM_STANDBY    Update_Kind = 1
+	Update_KIND_ACQUIRE          Update_Kind = 2
+	Update_KIND_RENEW            Update_Kind = 3
+	Update_KIND_VACATE           Update_Kind = 4
+	Update_KIND_FINALIZE         Update_Kind = 5
+	Update_KIND_BEGIN_RESTORE    Update_Kind = 6
+	Update_KIND_ADVANCE_CLOCK    Update_Kind = 7
+	Update_KIND_BULK_LOAD        Update_Kind = 20
+	Update_KIND_REPLICATION      Update_Kind = 30
+	Update_KIND_ARCHIVE_PROGRESS Update_Kind = 50
+	Update_KIND_RECORD           Update_Kind = 40
 )
 
 // Enum value maps for Update_Kind.
@@ -107,18 +109,22 @@ var (
 		7:  "KIND_ADVANCE_CLOCK",
 		20: "KIND_BULK_LOAD",
 		30: "KIND_REPLICATION",
+		50: "KIND_ARCHIVE_PROGRESS",
+		40: "KIND_RECORD",
 	}
 	Update_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED":   0,
-		"KIND_CLAIM_STANDBY": 1,
-		"KIND_ACQUIRE":       2,
-		"KIND_RENEW":         3,
-		"KIND_VACATE":        4,
-		"KIND_FINALIZE":      5,
-		"KIND_BEGIN_RESTORE": 6,
-		"KIND_ADVANCE_CLOCK": 7,
-		"KIND_BULK_LOAD":     20,
-		"KIND_REPLICATION":   30,
+		"KIND_UNSPECIFIED":      0,
+		"KIND_CLAIM_STANDBY":    1,
+		"KIND_ACQUIRE":          2,
+		"KIND_RENEW":            3,
+		"KIND_VACATE":           4,
+		"KIND_FINALIZE":         5,
+		"KIND_BEGIN_RESTORE":    6,
+		"KIND_ADVANCE_CLOCK":    7,
+		"KIND_BULK_LOAD":        20,
+		"KIND_REPLICATION":      30,
+		"KIND_ARCHIVE_PROGRESS": 50,
+		"KIND_RECORD":           40,
 	}
 )
 
@@ -650,9 +656,13 @@ type State struct {
 	// The last bulk load, which may have ended.
 	BulkLoad *BulkLoad `protobuf:"bytes,60,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
 	// Absent unless the cluster has been part of a pair.
-	Replication   *Replication `protobuf:"bytes,70,opt,name=replication,proto3" json:"replication,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replication *Replication `protobuf:"bytes,70,opt,name=replication,proto3" json:"replication,omitempty"`
+	// Absent until an archiver has reported. From cluster version 6.
+	Archive *ArchiveProgress `protobuf:"bytes,210,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Some may have expired.
+	RecordedRanges []*RecordedRange `protobuf:"bytes,90,rep,name=recorded_ranges,json=recordedRanges,proto3" json:"recorded_ranges,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -825,6 +835,20 @@ func (x *State) GetReplication() *Replication {
 	return nil
 }
 
+func (x *State) GetArchive() *ArchiveProgress {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *State) GetRecordedRanges() []*RecordedRange {
+	if x != nil {
+		return x.RecordedRanges
+	}
+	return nil
+}
+
 // Recovery is the position at which a forced recovery ended one history and started another.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -834,7 +858,11 @@ type Recovery struct {
 	// The version after the next batch. It is above every version of the old history.
 	BaseVersion uint64 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	// The recovery that started the old history, if any.
-	Previous      *Recovery `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	Previous *Recovery `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The epoch of that last batch if the log had it, and otherwise zero.
+	LogEpoch uint64 `protobuf:"varint,5,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
+	// Only storage had that last batch, so the earlier ones in the log are void.
+	IsFromStorage bool `protobuf:"varint,6,opt,name=is_from_storage,json=isFromStorage,proto3" json:"is_from_storage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -895,6 +923,20 @@ func (x *Recovery) GetPrevious() *Recovery {
 		return x.Previous
 	}
 	return nil
+}
+
+func (x *Recovery) GetLogEpoch() uint64 {
+	if x != nil {
+		return x.LogEpoch
+	}
+	return 0
+}
+
+func (x *Recovery) GetIsFromStorage() bool {
+	if x != nil {
+		return x.IsFromStorage
+	}
+	return false
 }
 
 // CommitClock is a reading of the expiry clock, the clock of deadlines. See journal/expiry.md.
@@ -1005,7 +1047,10 @@ type Update struct {
 	// KIND_BULK_LOAD: the load and its requested_phase.
 	BulkLoad *BulkLoad `protobuf:"bytes,60,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
 	// KIND_REPLICATION: the action.
-	Replication   *ReplicationUpdate `protobuf:"bytes,70,opt,name=replication,proto3" json:"replication,omitempty"`
+	Replication *ReplicationUpdate `protobuf:"bytes,70,opt,name=replication,proto3" json:"replication,omitempty"`
+	Archive     *ArchiveProgress   `protobuf:"bytes,210,opt,name=archive,proto3" json:"archive,omitempty"`
+	// KIND_RECORD: the range to add or renew.
+	RecordedRange *RecordedRange `protobuf:"bytes,90,opt,name=recorded_range,json=recordedRange,proto3" json:"recorded_range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1099,6 +1144,20 @@ func (x *Update) GetBulkLoad() *BulkLoad {
 func (x *Update) GetReplication() *ReplicationUpdate {
 	if x != nil {
 		return x.Replication
+	}
+	return nil
+}
+
+func (x *Update) GetArchive() *ArchiveProgress {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *Update) GetRecordedRange() *RecordedRange {
+	if x != nil {
+		return x.RecordedRange
 	}
 	return nil
 }
@@ -1365,9 +1424,11 @@ type Batch struct {
 	Replicated *ReplicatedChanges `protobuf:"bytes,70,opt,name=replicated,proto3" json:"replicated,omitempty"`
 	// The store.GetRelayTag of each relay that holds verdicts of this batch, to which followers report its commit. It is
 	// set from cluster version 6.
-	RelayTags     []uint32 `protobuf:"fixed32,80,rep,packed,name=relay_tags,json=relayTags,proto3" json:"relay_tags,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RelayTags []uint32 `protobuf:"fixed32,80,rep,packed,name=relay_tags,json=relayTags,proto3" json:"relay_tags,omitempty"`
+	// One store.AppendPreviousValue record for each key of State.recorded_ranges that the batch writes.
+	PreviousValues []byte `protobuf:"bytes,90,opt,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -1543,6 +1604,13 @@ func (x *Batch) GetReplicated() *ReplicatedChanges {
 func (x *Batch) GetRelayTags() []uint32 {
 	if x != nil {
 		return x.RelayTags
+	}
+	return nil
+}
+
+func (x *Batch) GetPreviousValues() []byte {
+	if x != nil {
+		return x.PreviousValues
 	}
 	return nil
 }
@@ -2201,12 +2269,13 @@ type Chunk struct {
 	// A committed record at or after the entries, by which a replica without a leader can tell that it
 	// has them. Set for summaries of the partitions above 0, from cluster version 4.
 	Committed *Guard `protobuf:"bytes,10,opt,name=committed,proto3" json:"committed,omitempty"`
-	// Between stores, where entries are batches: all their entries of partition 0, reduced for the receiver.
-	Joined *Chunk `protobuf:"bytes,11,opt,name=joined,proto3" json:"joined,omitempty"`
 	// Between stores: the changes of the batches that are sent without their results, in the receiver's shards.
 	Shards []*ShardChanges `protobuf:"bytes,12,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The log is busy, so the receiver should get from it only the shards that it forwards to their other copies.
 	ShouldForward bool `protobuf:"varint,13,opt,name=should_forward,json=shouldForward,proto3" json:"should_forward,omitempty"`
+	// Between stores, instead of entries: the records of the log that have them, after skipped_count earlier ones.
+	Records       [][]byte `protobuf:"bytes,14,rep,name=records,proto3" json:"records,omitempty"`
+	SkippedCount  uint32   `protobuf:"varint,15,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2283,13 +2352,6 @@ func (x *Chunk) GetCommitted() *Guard {
 	return nil
 }
 
-func (x *Chunk) GetJoined() *Chunk {
-	if x != nil {
-		return x.Joined
-	}
-	return nil
-}
-
 func (x *Chunk) GetShards() []*ShardChanges {
 	if x != nil {
 		return x.Shards
@@ -2302,6 +2364,20 @@ func (x *Chunk) GetShouldForward() bool {
 		return x.ShouldForward
 	}
 	return false
+}
+
+func (x *Chunk) GetRecords() [][]byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *Chunk) GetSkippedCount() uint32 {
+	if x != nil {
+		return x.SkippedCount
+	}
+	return 0
 }
 
 // ShardChanges is the writes and outcomes of consecutive batches in one shard. Package feed has the format.
@@ -2401,10 +2477,8 @@ type FollowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stream starts with batch after_sequence + 1.
 	AfterSequence uint64 `protobuf:"varint,1,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
-	// For a stream of changes: the link is slow enough for compression to pay. A store may ignore it.
-	PrefersCompression bool `protobuf:"varint,70,opt,name=prefers_compression,json=prefersCompression,proto3" json:"prefers_compression,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FollowRequest) Reset() {
@@ -2444,13 +2518,6 @@ func (x *FollowRequest) GetAfterSequence() uint64 {
 	return 0
 }
 
-func (x *FollowRequest) GetPrefersCompression() bool {
-	if x != nil {
-		return x.PrefersCompression
-	}
-	return false
-}
-
 // ReadRequest reads keys, a range and outcomes from one snapshot. Without version and
 // min_sequence the snapshot includes every batch acknowledged before the request began.
 type ReadRequest struct {
@@ -2477,7 +2544,10 @@ type ReadRequest struct {
 	// has waited that long for its disk. A store may ignore it.
 	Timeout uint32 `protobuf:"varint,9,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// A standby cluster may answer, although its snapshot lacks commits that its primary has acknowledged.
-	AcceptsLag    bool `protobuf:"varint,70,opt,name=accepts_lag,json=acceptsLag,proto3" json:"accepts_lag,omitempty"`
+	AcceptsLag bool `protobuf:"varint,70,opt,name=accepts_lag,json=acceptsLag,proto3" json:"accepts_lag,omitempty"`
+	// Return empty values for keys and scan, with their versions and deadlines. The values of keys then have no limit in
+	// the large lane. A store may ignore it.
+	OmitsValues   bool `protobuf:"varint,80,opt,name=omits_values,json=omitsValues,proto3" json:"omits_values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2592,6 +2662,13 @@ func (x *ReadRequest) GetTimeout() uint32 {
 func (x *ReadRequest) GetAcceptsLag() bool {
 	if x != nil {
 		return x.AcceptsLag
+	}
+	return false
+}
+
+func (x *ReadRequest) GetOmitsValues() bool {
+	if x != nil {
+		return x.OmitsValues
 	}
 	return false
 }
@@ -2892,7 +2969,9 @@ type Member struct {
 	// The gateway's View.steady_duration.
 	SteadyDuration int64 `protobuf:"varint,160,opt,name=steady_duration,json=steadyDuration,proto3" json:"steady_duration,omitempty"`
 	// The last epoch that steady_duration accounts for.
-	SteadyEpoch   uint64 `protobuf:"varint,161,opt,name=steady_epoch,json=steadyEpoch,proto3" json:"steady_epoch,omitempty"`
+	SteadyEpoch uint64 `protobuf:"varint,161,opt,name=steady_epoch,json=steadyEpoch,proto3" json:"steady_epoch,omitempty"`
+	// Of the disk with its data. Absent if it is unknown.
+	FreeBytes     *uint64 `protobuf:"varint,210,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3011,6 +3090,13 @@ func (x *Member) GetSteadyEpoch() uint64 {
 	return 0
 }
 
+func (x *Member) GetFreeBytes() uint64 {
+	if x != nil && x.FreeBytes != nil {
+		return *x.FreeBytes
+	}
+	return 0
+}
+
 type StoreStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Backend   string                 `protobuf:"bytes,1,opt,name=backend,proto3" json:"backend,omitempty"`
@@ -3025,8 +3111,10 @@ type StoreStatus struct {
 	Sequencer *SequencerStatus `protobuf:"bytes,8,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
 	// Addresses that gateways of this cluster have advertised, including those that are no longer members.
 	GatewayAddresses []string `protobuf:"bytes,9,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Cluster time, if state has an archive or a replication.
+	Time          int64 `protobuf:"varint,210,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
@@ -3122,6 +3210,13 @@ func (x *StoreStatus) GetGatewayAddresses() []string {
 	return nil
 }
 
+func (x *StoreStatus) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 // SequencerStatus is the sequencer's part of a status report.
 type SequencerStatus struct {
 	state    protoimpl.MessageState     `protogen:"open.v1"`
@@ -3131,8 +3226,9 @@ type SequencerStatus struct {
 	// The standing wait of entries for a batch, in microseconds.
 	QueueDelay int64 `protobuf:"varint,3,opt,name=queue_delay,json=queueDelay,proto3" json:"queue_delay,omitempty"`
 	// The delay of flow.JobPause, in microseconds.
-	JobPause      int64           `protobuf:"varint,20,opt,name=job_pause,json=jobPause,proto3" json:"job_pause,omitempty"`
-	Stages        []*v1.Top_Stage `protobuf:"bytes,10,rep,name=stages,proto3" json:"stages,omitempty"`
+	JobPause      int64                        `protobuf:"varint,20,opt,name=job_pause,json=jobPause,proto3" json:"job_pause,omitempty"`
+	Stages        []*v1.Top_Stage              `protobuf:"bytes,10,rep,name=stages,proto3" json:"stages,omitempty"`
+	Throughput    *v1.ClusterStatus_Throughput `protobuf:"bytes,210,opt,name=throughput,proto3" json:"throughput,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3198,6 +3294,13 @@ func (x *SequencerStatus) GetJobPause() int64 {
 func (x *SequencerStatus) GetStages() []*v1.Top_Stage {
 	if x != nil {
 		return x.Stages
+	}
+	return nil
+}
+
+func (x *SequencerStatus) GetThroughput() *v1.ClusterStatus_Throughput {
+	if x != nil {
+		return x.Throughput
 	}
 	return nil
 }
@@ -3578,7 +3681,7 @@ var File_seqkv_wire_v1_wire_proto protoreflect.FileDescriptor
 
 const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x18seqkv/wire/v1/wire.proto\x12\rseqkv.wire.v1\x1a\x11seqkv/v1/kv.proto\x1a\x18seqkv/wire/v1/bulk.proto\x1a\x1fseqkv/wire/v1/replication.proto\"\xbe\x02\n" +
+	"\x18seqkv/wire/v1/wire.proto\x12\rseqkv.wire.v1\x1a\x11seqkv/v1/kv.proto\x1a\x18seqkv/wire/v1/bulk.proto\x1a\x1dseqkv/wire/v1/recording.proto\x1a\x1fseqkv/wire/v1/replication.proto\x1a\x1aseqkv/wire/v1/status.proto\"\xbe\x02\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -3617,7 +3720,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tcandidate\x18\x01 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x18\n" +
 	"\arenewal\x18\x02 \x01(\x04R\arenewal\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x18\n" +
-	"\alatency\x18\x04 \x01(\x03R\alatency\"\xbc\x06\n" +
+	"\alatency\x18\x04 \x01(\x03R\alatency\"\xbe\a\n" +
 	"\x05State\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.seqkv.wire.v1.SlotR\x06holder\x12-\n" +
@@ -3639,19 +3742,23 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x13clock_advance_count\x18! \x01(\x04R\x11clockAdvanceCount\x123\n" +
 	"\brecovery\x18( \x01(\v2\x17.seqkv.wire.v1.RecoveryR\brecovery\x124\n" +
 	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\x12<\n" +
-	"\vreplication\x18F \x01(\v2\x1a.seqkv.wire.v1.ReplicationR\vreplication\"\x98\x01\n" +
+	"\vreplication\x18F \x01(\v2\x1a.seqkv.wire.v1.ReplicationR\vreplication\x129\n" +
+	"\aarchive\x18\xd2\x01 \x01(\v2\x1e.seqkv.wire.v1.ArchiveProgressR\aarchive\x12E\n" +
+	"\x0frecorded_ranges\x18Z \x03(\v2\x1c.seqkv.wire.v1.RecordedRangeR\x0erecordedRanges\"\xdd\x01\n" +
 	"\bRecovery\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
 	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\x123\n" +
-	"\bprevious\x18\x04 \x01(\v2\x17.seqkv.wire.v1.RecoveryR\bprevious\"\x9f\x01\n" +
+	"\bprevious\x18\x04 \x01(\v2\x17.seqkv.wire.v1.RecoveryR\bprevious\x12\x1b\n" +
+	"\tlog_epoch\x18\x05 \x01(\x04R\blogEpoch\x12&\n" +
+	"\x0fis_from_storage\x18\x06 \x01(\bR\risFromStorage\"\x9f\x01\n" +
 	"\vCommitClock\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x10\n" +
 	"\x03lag\x18\x02 \x01(\x03R\x03lag\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12\x16\n" +
 	"\x06uptime\x18\x04 \x01(\x03R\x06uptime\x12#\n" +
 	"\radvance_count\x18\x05 \x01(\x04R\fadvanceCount\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\xca\x04\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\xf6\x05\n" +
 	"\x06Update\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.seqkv.wire.v1.Update.KindR\x04kind\x126\n" +
 	"\tcandidate\x18\x02 \x01(\v2\x18.seqkv.wire.v1.CandidateR\tcandidate\x12\x14\n" +
@@ -3662,7 +3769,9 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\alatency\x18\n" +
 	" \x01(\x03R\alatency\x124\n" +
 	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\x12B\n" +
-	"\vreplication\x18F \x01(\v2 .seqkv.wire.v1.ReplicationUpdateR\vreplication\"\xd4\x01\n" +
+	"\vreplication\x18F \x01(\v2 .seqkv.wire.v1.ReplicationUpdateR\vreplication\x129\n" +
+	"\aarchive\x18\xd2\x01 \x01(\v2\x1e.seqkv.wire.v1.ArchiveProgressR\aarchive\x12C\n" +
+	"\x0erecorded_range\x18Z \x01(\v2\x1c.seqkv.wire.v1.RecordedRangeR\rrecordedRange\"\x80\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12KIND_CLAIM_STANDBY\x10\x01\x12\x10\n" +
@@ -3674,7 +3783,9 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x12KIND_BEGIN_RESTORE\x10\x06\x12\x16\n" +
 	"\x12KIND_ADVANCE_CLOCK\x10\a\x12\x12\n" +
 	"\x0eKIND_BULK_LOAD\x10\x14\x12\x14\n" +
-	"\x10KIND_REPLICATION\x10\x1e\"\x99\x04\n" +
+	"\x10KIND_REPLICATION\x10\x1e\x12\x19\n" +
+	"\x15KIND_ARCHIVE_PROGRESS\x102\x12\x0f\n" +
+	"\vKIND_RECORD\x10(\"\x99\x04\n" +
 	"\x04View\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.seqkv.wire.v1.StateR\x05state\x12'\n" +
 	"\x0fstore_addresses\x18\x02 \x03(\tR\x0estoreAddresses\x12)\n" +
@@ -3696,7 +3807,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x122\n" +
-	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\xd8\x06\n" +
+	"\tcommitted\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\"\x81\a\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -3723,7 +3834,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"replicated\x18F \x01(\v2 .seqkv.wire.v1.ReplicatedChangesR\n" +
 	"replicated\x12\x1d\n" +
 	"\n" +
-	"relay_tags\x18P \x03(\aR\trelayTagsJ\x04\b\f\x10\rR\fwrite_filter\"\\\n" +
+	"relay_tags\x18P \x03(\aR\trelayTags\x12'\n" +
+	"\x0fprevious_values\x18Z \x01(\fR\x0epreviousValuesJ\x04\b\f\x10\rR\fwrite_filter\"\\\n" +
 	"\tAddExpiry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +
@@ -3779,7 +3891,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x19\n" +
 	"\bis_early\x18\x03 \x01(\bR\aisEarly\x12*\n" +
-	"\x05guard\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\"\xd5\x02\n" +
+	"\x05guard\x18\x04 \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\"\xf4\x02\n" +
 	"\x05Chunk\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x18\n" +
@@ -3787,10 +3899,11 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x05times\x18\x04 \x03(\x03R\x05times\x12*\n" +
 	"\x05guard\x18\x05 \x01(\v2\x14.seqkv.wire.v1.GuardR\x05guard\x122\n" +
 	"\tcommitted\x18\n" +
-	" \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\x12,\n" +
-	"\x06joined\x18\v \x01(\v2\x14.seqkv.wire.v1.ChunkR\x06joined\x123\n" +
+	" \x01(\v2\x14.seqkv.wire.v1.GuardR\tcommitted\x123\n" +
 	"\x06shards\x18\f \x03(\v2\x1b.seqkv.wire.v1.ShardChangesR\x06shards\x12%\n" +
-	"\x0eshould_forward\x18\r \x01(\bR\rshouldForward\"\xd2\x01\n" +
+	"\x0eshould_forward\x18\r \x01(\bR\rshouldForward\x12\x18\n" +
+	"\arecords\x18\x0e \x03(\fR\arecords\x12#\n" +
+	"\rskipped_count\x18\x0f \x01(\rR\fskippedCountJ\x04\b\v\x10\fR\x06joined\"\xd2\x01\n" +
 	"\fShardChanges\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1d\n" +
@@ -3799,10 +3912,9 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\bslot_end\x18\x04 \x01(\x04R\aslotEnd\x12%\n" +
 	"\x0efirst_sequence\x18\x05 \x01(\x04R\rfirstSequence\x12\x14\n" +
 	"\x05items\x18\x06 \x01(\fR\x05items\x12#\n" +
-	"\ris_compressed\x18\a \x01(\bR\fisCompressed\"g\n" +
+	"\ris_compressed\x18\a \x01(\bR\fisCompressed\"<\n" +
 	"\rFollowRequest\x12%\n" +
-	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12/\n" +
-	"\x13prefers_compression\x18F \x01(\bR\x12prefersCompression\"\xcd\x03\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequenceJ\x04\bF\x10G\"\xf0\x03\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12,\n" +
 	"\x04scan\x18\x02 \x01(\v2\x18.seqkv.wire.v1.ScanRangeR\x04scan\x12\x1f\n" +
@@ -3819,7 +3931,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x0eis_memory_only\x18\b \x01(\bR\fisMemoryOnly\x12\x18\n" +
 	"\atimeout\x18\t \x01(\rR\atimeout\x12\x1f\n" +
 	"\vaccepts_lag\x18F \x01(\bR\n" +
-	"acceptsLagB\n" +
+	"acceptsLag\x12!\n" +
+	"\fomits_values\x18P \x01(\bR\vomitsValuesB\n" +
 	"\n" +
 	"\b_versionB\x0f\n" +
 	"\r_min_sequence\"c\n" +
@@ -3847,7 +3960,7 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x0eexpiry_entries\x18\x1e \x03(\fR\rexpiryEntries\x12\x1d\n" +
 	"\n" +
 	"expiry_end\x18\x1f \x01(\fR\texpiryEnd\x12)\n" +
-	"\x10summarized_bytes\x18( \x01(\x04R\x0fsummarizedBytes\"\xf7\x02\n" +
+	"\x10summarized_bytes\x18( \x01(\x04R\x0fsummarizedBytes\"\xab\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3861,7 +3974,10 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\x11heartbeat_latency\x18Q \x01(\x03R\x10heartbeatLatency\x12*\n" +
 	"\x11deleted_row_count\x18R \x01(\x04R\x0fdeletedRowCount\x12(\n" +
 	"\x0fsteady_duration\x18\xa0\x01 \x01(\x03R\x0esteadyDuration\x12\"\n" +
-	"\fsteady_epoch\x18\xa1\x01 \x01(\x04R\vsteadyEpoch\"\xe3\x02\n" +
+	"\fsteady_epoch\x18\xa1\x01 \x01(\x04R\vsteadyEpoch\x12#\n" +
+	"\n" +
+	"free_bytes\x18\xd2\x01 \x01(\x04H\x00R\tfreeBytes\x88\x01\x01B\r\n" +
+	"\v_free_bytes\"\xf8\x02\n" +
 	"\vStoreStatus\x12\x18\n" +
 	"\abackend\x18\x01 \x01(\tR\abackend\x12\x1d\n" +
 	"\n" +
@@ -3873,7 +3989,8 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\amembers\x18\x06 \x03(\v2\x15.seqkv.wire.v1.MemberR\amembers\x12\x1a\n" +
 	"\bwarnings\x18\a \x03(\tR\bwarnings\x12<\n" +
 	"\tsequencer\x18\b \x01(\v2\x1e.seqkv.wire.v1.SequencerStatusR\tsequencer\x12+\n" +
-	"\x11gateway_addresses\x18\t \x03(\tR\x10gatewayAddresses\"\xcb\x03\n" +
+	"\x11gateway_addresses\x18\t \x03(\tR\x10gatewayAddresses\x12\x13\n" +
+	"\x04time\x18\xd2\x01 \x01(\x03R\x04time\"\x90\x04\n" +
 	"\x0fSequencerStatus\x12B\n" +
 	"\bversions\x18\x01 \x03(\v2&.seqkv.wire.v1.SequencerStatus.VersionR\bversions\x12@\n" +
 	"\bhot_keys\x18\x02 \x03(\v2%.seqkv.wire.v1.SequencerStatus.HotKeyR\ahotKeys\x12\x1f\n" +
@@ -3881,7 +3998,10 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"queueDelay\x12\x1b\n" +
 	"\tjob_pause\x18\x14 \x01(\x03R\bjobPause\x12+\n" +
 	"\x06stages\x18\n" +
-	" \x03(\v2\x13.seqkv.v1.Top.StageR\x06stages\x1a_\n" +
+	" \x03(\v2\x13.seqkv.v1.Top.StageR\x06stages\x12C\n" +
+	"\n" +
+	"throughput\x18\xd2\x01 \x01(\v2\".seqkv.v1.ClusterStatus.ThroughputR\n" +
+	"throughput\x1a_\n" +
 	"\aVersion\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x1f\n" +
 	"\vmax_version\x18\x02 \x01(\rR\n" +
@@ -3926,51 +4046,54 @@ func file_seqkv_wire_v1_wire_proto_rawDescGZIP() []byte {
 var file_seqkv_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_seqkv_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_seqkv_wire_v1_wire_proto_goTypes = []any{
-	(Candidate_Placement)(0),        // 0: seqkv.wire.v1.Candidate.Placement
-	(Update_Kind)(0),                // 1: seqkv.wire.v1.Update.Kind
-	(SnapshotRequest_Kind)(0),       // 2: seqkv.wire.v1.SnapshotRequest.Kind
-	(*Hello)(nil),                   // 3: seqkv.wire.v1.Hello
-	(*ConfirmedRecord)(nil),         // 4: seqkv.wire.v1.ConfirmedRecord
-	(*Error)(nil),                   // 5: seqkv.wire.v1.Error
-	(*Candidate)(nil),               // 6: seqkv.wire.v1.Candidate
-	(*Slot)(nil),                    // 7: seqkv.wire.v1.Slot
-	(*State)(nil),                   // 8: seqkv.wire.v1.State
-	(*Recovery)(nil),                // 9: seqkv.wire.v1.Recovery
-	(*CommitClock)(nil),             // 10: seqkv.wire.v1.CommitClock
-	(*Update)(nil),                  // 11: seqkv.wire.v1.Update
-	(*View)(nil),                    // 12: seqkv.wire.v1.View
-	(*Span)(nil),                    // 13: seqkv.wire.v1.Span
-	(*Batch)(nil),                   // 14: seqkv.wire.v1.Batch
-	(*AddExpiry)(nil),               // 15: seqkv.wire.v1.AddExpiry
-	(*Guard)(nil),                   // 16: seqkv.wire.v1.Guard
-	(*Row)(nil),                     // 17: seqkv.wire.v1.Row
-	(*Dump)(nil),                    // 18: seqkv.wire.v1.Dump
-	(*Deletion)(nil),                // 19: seqkv.wire.v1.Deletion
-	(*PageRequest)(nil),             // 20: seqkv.wire.v1.PageRequest
-	(*SnapshotRequest)(nil),         // 21: seqkv.wire.v1.SnapshotRequest
-	(*SnapshotResult)(nil),          // 22: seqkv.wire.v1.SnapshotResult
-	(*DrainRequest)(nil),            // 23: seqkv.wire.v1.DrainRequest
-	(*Chunk)(nil),                   // 24: seqkv.wire.v1.Chunk
-	(*ShardChanges)(nil),            // 25: seqkv.wire.v1.ShardChanges
-	(*FollowRequest)(nil),           // 26: seqkv.wire.v1.FollowRequest
-	(*ReadRequest)(nil),             // 27: seqkv.wire.v1.ReadRequest
-	(*ScanRange)(nil),               // 28: seqkv.wire.v1.ScanRange
-	(*ExpiryScan)(nil),              // 29: seqkv.wire.v1.ExpiryScan
-	(*ReadResult)(nil),              // 30: seqkv.wire.v1.ReadResult
-	(*Member)(nil),                  // 31: seqkv.wire.v1.Member
-	(*StoreStatus)(nil),             // 32: seqkv.wire.v1.StoreStatus
-	(*SequencerStatus)(nil),         // 33: seqkv.wire.v1.SequencerStatus
-	(*Announcement)(nil),            // 34: seqkv.wire.v1.Announcement
-	(*RelayReport)(nil),             // 35: seqkv.wire.v1.RelayReport
-	(*RelayState)(nil),              // 36: seqkv.wire.v1.RelayState
-	(*UpdateResult)(nil),            // 37: seqkv.wire.v1.UpdateResult
-	(*SequencerStatus_Version)(nil), // 38: seqkv.wire.v1.SequencerStatus.Version
-	(*SequencerStatus_HotKey)(nil),  // 39: seqkv.wire.v1.SequencerStatus.HotKey
-	(*BulkLoad)(nil),                // 40: seqkv.wire.v1.BulkLoad
-	(*Replication)(nil),             // 41: seqkv.wire.v1.Replication
-	(*ReplicationUpdate)(nil),       // 42: seqkv.wire.v1.ReplicationUpdate
-	(*ReplicatedChanges)(nil),       // 43: seqkv.wire.v1.ReplicatedChanges
-	(*v1.Top_Stage)(nil),            // 44: seqkv.v1.Top.Stage
+	(Candidate_Placement)(0),            // 0: seqkv.wire.v1.Candidate.Placement
+	(Update_Kind)(0),                    // 1: seqkv.wire.v1.Update.Kind
+	(SnapshotRequest_Kind)(0),           // 2: seqkv.wire.v1.SnapshotRequest.Kind
+	(*Hello)(nil),                       // 3: seqkv.wire.v1.Hello
+	(*ConfirmedRecord)(nil),             // 4: seqkv.wire.v1.ConfirmedRecord
+	(*Error)(nil),                       // 5: seqkv.wire.v1.Error
+	(*Candidate)(nil),                   // 6: seqkv.wire.v1.Candidate
+	(*Slot)(nil),                        // 7: seqkv.wire.v1.Slot
+	(*State)(nil),                       // 8: seqkv.wire.v1.State
+	(*Recovery)(nil),                    // 9: seqkv.wire.v1.Recovery
+	(*CommitClock)(nil),                 // 10: seqkv.wire.v1.CommitClock
+	(*Update)(nil),                      // 11: seqkv.wire.v1.Update
+	(*View)(nil),                        // 12: seqkv.wire.v1.View
+	(*Span)(nil),                        // 13: seqkv.wire.v1.Span
+	(*Batch)(nil),                       // 14: seqkv.wire.v1.Batch
+	(*AddExpiry)(nil),                   // 15: seqkv.wire.v1.AddExpiry
+	(*Guard)(nil),                       // 16: seqkv.wire.v1.Guard
+	(*Row)(nil),                         // 17: seqkv.wire.v1.Row
+	(*Dump)(nil),                        // 18: seqkv.wire.v1.Dump
+	(*Deletion)(nil),                    // 19: seqkv.wire.v1.Deletion
+	(*PageRequest)(nil),                 // 20: seqkv.wire.v1.PageRequest
+	(*SnapshotRequest)(nil),             // 21: seqkv.wire.v1.SnapshotRequest
+	(*SnapshotResult)(nil),              // 22: seqkv.wire.v1.SnapshotResult
+	(*DrainRequest)(nil),                // 23: seqkv.wire.v1.DrainRequest
+	(*Chunk)(nil),                       // 24: seqkv.wire.v1.Chunk
+	(*ShardChanges)(nil),                // 25: seqkv.wire.v1.ShardChanges
+	(*FollowRequest)(nil),               // 26: seqkv.wire.v1.FollowRequest
+	(*ReadRequest)(nil),                 // 27: seqkv.wire.v1.ReadRequest
+	(*ScanRange)(nil),                   // 28: seqkv.wire.v1.ScanRange
+	(*ExpiryScan)(nil),                  // 29: seqkv.wire.v1.ExpiryScan
+	(*ReadResult)(nil),                  // 30: seqkv.wire.v1.ReadResult
+	(*Member)(nil),                      // 31: seqkv.wire.v1.Member
+	(*StoreStatus)(nil),                 // 32: seqkv.wire.v1.StoreStatus
+	(*SequencerStatus)(nil),             // 33: seqkv.wire.v1.SequencerStatus
+	(*Announcement)(nil),                // 34: seqkv.wire.v1.Announcement
+	(*RelayReport)(nil),                 // 35: seqkv.wire.v1.RelayReport
+	(*RelayState)(nil),                  // 36: seqkv.wire.v1.RelayState
+	(*UpdateResult)(nil),                // 37: seqkv.wire.v1.UpdateResult
+	(*SequencerStatus_Version)(nil),     // 38: seqkv.wire.v1.SequencerStatus.Version
+	(*SequencerStatus_HotKey)(nil),      // 39: seqkv.wire.v1.SequencerStatus.HotKey
+	(*BulkLoad)(nil),                    // 40: seqkv.wire.v1.BulkLoad
+	(*Replication)(nil),                 // 41: seqkv.wire.v1.Replication
+	(*ArchiveProgress)(nil),             // 42: seqkv.wire.v1.ArchiveProgress
+	(*RecordedRange)(nil),               // 43: seqkv.wire.v1.RecordedRange
+	(*ReplicationUpdate)(nil),           // 44: seqkv.wire.v1.ReplicationUpdate
+	(*ReplicatedChanges)(nil),           // 45: seqkv.wire.v1.ReplicatedChanges
+	(*v1.Top_Stage)(nil),                // 46: seqkv.v1.Top.Stage
+	(*v1.ClusterStatus_Throughput)(nil), // 47: seqkv.v1.ClusterStatus.Throughput
 }
 var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	4,  // 0: seqkv.wire.v1.Hello.confirmed_record:type_name -> seqkv.wire.v1.ConfirmedRecord
@@ -3983,49 +4106,53 @@ var file_seqkv_wire_v1_wire_proto_depIdxs = []int32{
 	9,  // 7: seqkv.wire.v1.State.recovery:type_name -> seqkv.wire.v1.Recovery
 	40, // 8: seqkv.wire.v1.State.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
 	41, // 9: seqkv.wire.v1.State.replication:type_name -> seqkv.wire.v1.Replication
-	9,  // 10: seqkv.wire.v1.Recovery.previous:type_name -> seqkv.wire.v1.Recovery
-	1,  // 11: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
-	6,  // 12: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
-	40, // 13: seqkv.wire.v1.Update.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
-	42, // 14: seqkv.wire.v1.Update.replication:type_name -> seqkv.wire.v1.ReplicationUpdate
-	8,  // 15: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
-	4,  // 16: seqkv.wire.v1.View.confirmed_record:type_name -> seqkv.wire.v1.ConfirmedRecord
-	16, // 17: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
-	13, // 18: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
-	18, // 19: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
-	16, // 20: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
-	15, // 21: seqkv.wire.v1.Batch.add_expiries:type_name -> seqkv.wire.v1.AddExpiry
-	10, // 22: seqkv.wire.v1.Batch.commit_clock:type_name -> seqkv.wire.v1.CommitClock
-	40, // 23: seqkv.wire.v1.Batch.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
-	43, // 24: seqkv.wire.v1.Batch.replicated:type_name -> seqkv.wire.v1.ReplicatedChanges
-	17, // 25: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
-	19, // 26: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
-	2,  // 27: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
-	16, // 28: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
-	16, // 29: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
-	16, // 30: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
-	24, // 31: seqkv.wire.v1.Chunk.joined:type_name -> seqkv.wire.v1.Chunk
-	25, // 32: seqkv.wire.v1.Chunk.shards:type_name -> seqkv.wire.v1.ShardChanges
-	28, // 33: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
-	29, // 34: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
-	5,  // 35: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
-	17, // 36: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
-	8,  // 37: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
-	31, // 38: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
-	33, // 39: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
-	38, // 40: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	39, // 41: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	44, // 42: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
-	33, // 43: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
-	38, // 44: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
-	39, // 45: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
-	8,  // 46: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
-	5,  // 47: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	42, // 10: seqkv.wire.v1.State.archive:type_name -> seqkv.wire.v1.ArchiveProgress
+	43, // 11: seqkv.wire.v1.State.recorded_ranges:type_name -> seqkv.wire.v1.RecordedRange
+	9,  // 12: seqkv.wire.v1.Recovery.previous:type_name -> seqkv.wire.v1.Recovery
+	1,  // 13: seqkv.wire.v1.Update.kind:type_name -> seqkv.wire.v1.Update.Kind
+	6,  // 14: seqkv.wire.v1.Update.candidate:type_name -> seqkv.wire.v1.Candidate
+	40, // 15: seqkv.wire.v1.Update.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
+	44, // 16: seqkv.wire.v1.Update.replication:type_name -> seqkv.wire.v1.ReplicationUpdate
+	42, // 17: seqkv.wire.v1.Update.archive:type_name -> seqkv.wire.v1.ArchiveProgress
+	43, // 18: seqkv.wire.v1.Update.recorded_range:type_name -> seqkv.wire.v1.RecordedRange
+	8,  // 19: seqkv.wire.v1.View.state:type_name -> seqkv.wire.v1.State
+	4,  // 20: seqkv.wire.v1.View.confirmed_record:type_name -> seqkv.wire.v1.ConfirmedRecord
+	16, // 21: seqkv.wire.v1.Span.committed:type_name -> seqkv.wire.v1.Guard
+	13, // 22: seqkv.wire.v1.Batch.spans:type_name -> seqkv.wire.v1.Span
+	18, // 23: seqkv.wire.v1.Batch.restore:type_name -> seqkv.wire.v1.Dump
+	16, // 24: seqkv.wire.v1.Batch.guard:type_name -> seqkv.wire.v1.Guard
+	15, // 25: seqkv.wire.v1.Batch.add_expiries:type_name -> seqkv.wire.v1.AddExpiry
+	10, // 26: seqkv.wire.v1.Batch.commit_clock:type_name -> seqkv.wire.v1.CommitClock
+	40, // 27: seqkv.wire.v1.Batch.bulk_load:type_name -> seqkv.wire.v1.BulkLoad
+	45, // 28: seqkv.wire.v1.Batch.replicated:type_name -> seqkv.wire.v1.ReplicatedChanges
+	17, // 29: seqkv.wire.v1.Dump.rows:type_name -> seqkv.wire.v1.Row
+	19, // 30: seqkv.wire.v1.Dump.deletions:type_name -> seqkv.wire.v1.Deletion
+	2,  // 31: seqkv.wire.v1.SnapshotRequest.kind:type_name -> seqkv.wire.v1.SnapshotRequest.Kind
+	16, // 32: seqkv.wire.v1.DrainRequest.guard:type_name -> seqkv.wire.v1.Guard
+	16, // 33: seqkv.wire.v1.Chunk.guard:type_name -> seqkv.wire.v1.Guard
+	16, // 34: seqkv.wire.v1.Chunk.committed:type_name -> seqkv.wire.v1.Guard
+	25, // 35: seqkv.wire.v1.Chunk.shards:type_name -> seqkv.wire.v1.ShardChanges
+	28, // 36: seqkv.wire.v1.ReadRequest.scan:type_name -> seqkv.wire.v1.ScanRange
+	29, // 37: seqkv.wire.v1.ReadRequest.expiry_scan:type_name -> seqkv.wire.v1.ExpiryScan
+	5,  // 38: seqkv.wire.v1.ReadResult.error:type_name -> seqkv.wire.v1.Error
+	17, // 39: seqkv.wire.v1.ReadResult.rows:type_name -> seqkv.wire.v1.Row
+	8,  // 40: seqkv.wire.v1.StoreStatus.state:type_name -> seqkv.wire.v1.State
+	31, // 41: seqkv.wire.v1.StoreStatus.members:type_name -> seqkv.wire.v1.Member
+	33, // 42: seqkv.wire.v1.StoreStatus.sequencer:type_name -> seqkv.wire.v1.SequencerStatus
+	38, // 43: seqkv.wire.v1.SequencerStatus.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	39, // 44: seqkv.wire.v1.SequencerStatus.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	46, // 45: seqkv.wire.v1.SequencerStatus.stages:type_name -> seqkv.v1.Top.Stage
+	47, // 46: seqkv.wire.v1.SequencerStatus.throughput:type_name -> seqkv.v1.ClusterStatus.Throughput
+	33, // 47: seqkv.wire.v1.Announcement.status:type_name -> seqkv.wire.v1.SequencerStatus
+	38, // 48: seqkv.wire.v1.RelayReport.versions:type_name -> seqkv.wire.v1.SequencerStatus.Version
+	39, // 49: seqkv.wire.v1.RelayReport.hot_keys:type_name -> seqkv.wire.v1.SequencerStatus.HotKey
+	8,  // 50: seqkv.wire.v1.UpdateResult.state:type_name -> seqkv.wire.v1.State
+	5,  // 51: seqkv.wire.v1.UpdateResult.error:type_name -> seqkv.wire.v1.Error
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_wire_v1_wire_proto_init() }
@@ -4034,8 +4161,11 @@ func file_seqkv_wire_v1_wire_proto_init() {
 		return
 	}
 	file_seqkv_wire_v1_bulk_proto_init()
+	file_seqkv_wire_v1_recording_proto_init()
 	file_seqkv_wire_v1_replication_proto_init()
+	file_seqkv_wire_v1_status_proto_init()
 	file_seqkv_wire_v1_wire_proto_msgTypes[24].OneofWrappers = []any{}
+	file_seqkv_wire_v1_wire_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

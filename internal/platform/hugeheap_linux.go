@@ -2,6 +2,8 @@ package platform
 
 import (
 	"runtime/debug"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,7 +24,16 @@ func AdviseHugeHeap() {
 	if byteCount < minHugeHeapBytes {
 		return
 	}
-	// The runtime does not touch new memory, and later reuses the lowest free addresses. The advice stays with them.
-	_ = unix.Madvise(make([]byte, byteCount), unix.MADV_HUGEPAGE)
+	// The runtime later reuses the lowest free addresses. The advice stays with them.
+	_ = unix.Madvise(allocateUntouched(int(byteCount)), unix.MADV_HUGEPAGE)
 	debug.FreeOSMemory()
+}
+
+// allocateUntouched returns heap memory that is not zeroed. make would zero all of it, for seconds, whenever it begins
+// with a page that was used before.
+func allocateUntouched(byteCount int) []byte {
+	var buffer strings.Builder
+	buffer.Grow(byteCount)
+	buffer.WriteByte(0)
+	return unsafe.Slice(unsafe.StringData(buffer.String()), byteCount)
 }

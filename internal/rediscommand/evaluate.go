@@ -52,6 +52,8 @@ type Dependency uint8
 const (
 	DependsOnNothing Dependency = iota
 	DependsOnExistence
+	// DependsOnVersion includes the deadline.
+	DependsOnVersion
 	DependsOnValue
 )
 
@@ -59,9 +61,10 @@ const (
 // nothing, because the sequencer can evaluate it.
 func (o *Operation) GetDependency() Dependency {
 	switch {
-	case o.Kind == KindGet || o.Kind == KindGetMany || o.Kind == KindWatch || o.returnsOldValue,
-		o.Kind == KindGetTTL || o.Kind == KindExpire || o.keepsTTL || o.requiresEqual:
+	case o.Kind == KindGet || o.Kind == KindGetMany || o.returnsOldValue || o.Kind == KindExpire || o.requiresEqual:
 		return DependsOnValue
+	case o.Kind == KindWatch || o.Kind == KindGetTTL || o.keepsTTL:
+		return DependsOnVersion
 	case o.Kind == KindExists || o.Kind == KindDelete || o.requiresAbsent || o.requiresExists:
 		return DependsOnExistence
 	default:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
@@ -18,13 +19,28 @@ func (s *session) handleChanges(frame wire.Frame) error {
 	}
 	s.isArchiver.Store(true)
 	return startStream(s, frame, func(ctx context.Context, emit func(*pb.ChangeBatch) error) error {
-		if request.PrefersCompression {
-			emit = func(batch *pb.ChangeBatch) error {
-				s.conn.SendCompressed(wire.Frame{Type: wire.TypeReply, RequestID: frame.RequestID}, batch)
-				return s.conn.WaitWritable(ctx)
-			}
-		}
 		return store.StreamChangeBatches(ctx, s.server.store, request.AfterSequence, emit)
+	})
+}
+
+// handleStripe serves one of the connections of a standby cluster.
+func (s *session) handleStripe(frame wire.Frame) error {
+	request := &pb.StripeRequest{}
+	if err := s.conn.Parse(frame, request); err != nil {
+		return err
+	}
+	stripe := store.Stripe{Index: uint64(request.Index), Count: uint64(request.Count)}
+	history, isSupported := s.server.store.(store.StripedHistory)
+	if err := s.conn.AuthorizeAction("standby feed", "after_sequence", request.AfterSequence, "stripe", stripe.Index); err != nil {
+		return err
+	} else if !isSupported || stripe.Index >= stripe.Count {
+		return txn.ErrInvalidArgument.Withf("stripe is %d of %d, expected a lower index and the bundled store", stripe.Index, stripe.Count)
+	}
+	return startStream(s, frame, func(ctx context.Context, _ func(*pb.ChangeBatch) error) error {
+		return store.StreamChangeBatches(ctx, stripe.Select(history), request.AfterSequence, func(batch *pb.ChangeBatch) error {
+			s.conn.SendCompressed(wire.Frame{Type: wire.TypeReply, RequestID: frame.RequestID}, batch)
+			return s.conn.WaitWritable(ctx)
+		})
 	})
 }
 

@@ -51,8 +51,9 @@ func (p *progressTracker) observeState(state *pb.State) (batchAge, entryAge time
 func (s *Server) getStatus(ctx context.Context) *pb.StoreStatus {
 	for start := time.Now(); ; {
 		status := s.store.GetStatus(ctx)
-		if status.State.GetReplication() != nil {
-			status.Warnings = append(status.Warnings, store.ListReplicationWarnings(status.State, s.store.Now())...)
+		if status.State.GetReplication() != nil || status.State.GetArchive() != nil {
+			status.Time = s.store.Now()
+			status.Warnings = append(status.Warnings, store.ListReplicationWarnings(status.State, status.Time)...)
 		}
 		batchAge, entryAge := s.progress.observeState(status.State)
 		if status.QueueDepth == 0 || entryAge < txn.MaxQueueWait {

@@ -11,8 +11,9 @@ import (
 const (
 	// maxGroupReads is the size at which a group starts before the end of the input.
 	maxGroupReads = 32
-	// maxSeparateReads is the number of groups in progress from which reads share one in any case.
-	maxSeparateReads = 128
+	// maxSeparateReads is the number of groups in progress from which reads share one in any case. Over a network,
+	// each then waits for the slowest of its group, and a cold one is repeated. So a busy host must stay far below it.
+	maxSeparateReads = 4096
 )
 
 // pendingRead is a read that its queue has admitted, or will.

@@ -39,11 +39,13 @@ func (s *Server) checkRole(generation uint64) error {
 	}
 }
 
-// refuseStaleResults replaces the results of the fresh requests, unless checkRole accepts generation.
+// refuseStaleResults replaces the results of the fresh requests, unless checkRole accepts generation. A version that
+// a standby does not have yet may be one of its primary, so it is refused in the same way.
 func (s *Server) refuseStaleResults(generation uint64, requests []*pb.ReadRequest, results []*pb.ReadResult) {
 	if err := s.checkRole(generation); err != nil {
 		for index, request := range requests {
-			if store.IsFresh(request) && !request.AcceptsLag {
+			isUnknown := results[index].GetError().GetReason() == txn.ErrSnapshotUnknown.Reason
+			if (store.IsFresh(request) || isUnknown) && !request.AcceptsLag {
 				results[index] = store.NewFailedResult(err)
 			}
 		}

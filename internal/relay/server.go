@@ -111,7 +111,7 @@ func New(endpoint *wire.Endpoint, backend Backend) *Server {
 		sessions: make(map[*session]struct{}), subscribers: make(map[*pb.Candidate]*session),
 	}
 	if s.store, _ = backend.(store.Backend); s.store != nil {
-		s.hub = changefeed.NewHub(s.store)
+		s.hub = changefeed.NewHub(s.store, func() *pb.State { return s.view.Load().GetState() })
 	} else {
 		s.sources = verdict.NewHostLinks(endpoint, s.serveSource)
 	}

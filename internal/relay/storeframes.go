@@ -58,6 +58,8 @@ func (s *session) handleStoreFrame(frame wire.Frame) error {
 		return startRequestStream(s, frame, &pb.FollowRequest{}, backend.Follow)
 	case store.TypeChanges:
 		return s.handleChanges(frame)
+	case store.TypeStripe:
+		return s.handleStripe(frame)
 	case store.TypeWatch, store.TypeWatchCredit, store.TypeWatchCancel:
 		return s.handleWatch(frame)
 	case store.TypePages:
@@ -94,15 +96,18 @@ func validatePageRequest(request *pb.PageRequest) error {
 	return txn.Range{Start: request.Start, End: request.End}.Validate()
 }
 
-// authorizeUpdate treats every kind of update as administrative, except those of the lease.
+// authorizeUpdate treats every kind of update as administrative, except those of the lease and of previous values.
 func (s *session) authorizeUpdate(update *pb.Update) error {
 	switch update.Kind {
-	case pb.Update_KIND_CLAIM_STANDBY, pb.Update_KIND_ACQUIRE, pb.Update_KIND_RENEW, pb.Update_KIND_VACATE:
+	case pb.Update_KIND_CLAIM_STANDBY, pb.Update_KIND_ACQUIRE, pb.Update_KIND_RENEW, pb.Update_KIND_VACATE,
+		pb.Update_KIND_RECORD:
 		return nil
 	case pb.Update_KIND_FINALIZE:
 		return s.conn.AuthorizeAction("upgrade finalize", "cluster_version", update.ClusterVersion)
 	case pb.Update_KIND_ADVANCE_CLOCK:
 		return s.conn.AuthorizeAction("clock advance")
+	case pb.Update_KIND_ARCHIVE_PROGRESS:
+		return s.conn.AuthorizeRoutineAction("archive progress")
 	case pb.Update_KIND_BEGIN_RESTORE:
 		return s.conn.AuthorizeAction("restore")
 	case pb.Update_KIND_REPLICATION:

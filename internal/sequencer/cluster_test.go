@@ -2,6 +2,7 @@ package sequencer_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -44,6 +45,9 @@ type cluster struct {
 	// A read of the outcome of unreadableID fails after unreadableLatency.
 	unreadableID      txn.ID
 	unreadableLatency time.Duration
+	// A drain takes chunkLatency for each chunk, which has up to chunkEntries unless that is zero.
+	chunkLatency time.Duration
+	chunkEntries int
 	// clockOffset is added to cluster time.
 	clockOffset atomic.Int64
 	// summarizedBytesPerKey is the size that a read reports for each value.
@@ -246,8 +250,15 @@ func emitAll[T any](ctx context.Context, c *connection, next func() *T, emit fun
 
 func (c *connection) Drain(ctx context.Context, request *pb.DrainRequest, emit func(*pb.Chunk) error) error {
 	position := request.Start
-	next := func() *pb.Chunk { return c.store.GetChunk(request.Partition, position, store.MaxChunkEntries) }
+	var latency time.Duration
+	next := func() *pb.Chunk {
+		latency = c.chunkLatency
+		return c.store.GetChunk(request.Partition, position, cmp.Or(c.chunkEntries, store.MaxChunkEntries))
+	}
 	return emitAll(ctx, c, next, func(chunk *pb.Chunk) error {
+		if latency > 0 {
+			wakeup.Sleep(ctx, latency)
+		}
 		position += uint64(len(chunk.Entries))
 		return emit(chunk)
 	})

@@ -432,6 +432,27 @@ func TestBacklogInOnePartitionDoesNotDelayAnother(t *testing.T) {
 	})
 }
 
+// No batch is full, because the drain is the slowest stage.
+func TestBacklogBeforeTheDrainCountsAsQueueDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlog = 20_000
+		c := startCluster(t, 1)
+		n := c.startNode(1)
+		c.change(func() { c.chunkLatency, c.chunkEntries, n.isPaused = 10*time.Millisecond, 1000, true })
+		for range backlog {
+			c.enqueue(0, increment)
+		}
+		c.change(func() { n.isPaused = false })
+		time.Sleep(155 * time.Millisecond)
+		require.Greater(t, n.member.GetQueueDelay(), 100*time.Millisecond)
+
+		n.waitForVerdicts(time.Second, backlog)
+		c.enqueue(0, increment)
+		n.waitForVerdicts(time.Second, backlog+1)
+		require.Zero(t, n.member.GetQueueDelay())
+	})
+}
+
 func TestMemberWithoutOfferOpensNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		member := sequencer.New(sequencer.Config{OpenLog: func() sequencer.Log {

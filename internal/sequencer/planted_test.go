@@ -102,7 +102,7 @@ var plantedBugs = []plantedBug{
 	{"successor refuses retries", "machine", "resolver/replay.go", "r.reservations.ReplayLoss(&it.attempt, now)", ""},
 	{"successor forgets deferred entries", "machine", "resolver/replay.go", "r.rememberSkip(it, now)", ""},
 	{"no fence", "machine", "../store/state.go", "if batch.Epoch != state.Epoch {", "if false {"},
-	{"verdict before commit", "machine", "machine/pipeline.go",
+	{"verdict before commit", "machine", "machine/previous.go",
 		"m.environment.Commit(write)", "m.environment.Commit(write); m.environment.Publish(b.Verdicts)"},
 	{"batch in doubt counts as durable", "machine", "machine/pipeline.go", "if e.Err != nil {", "if false {"},
 	{"horizon follows a clock jump", "machine", "machine/horizon.go", "if h.value != 0 {", "if false {"},

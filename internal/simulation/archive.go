@@ -50,7 +50,6 @@ func (c *Cluster) runWithClient(ctx context.Context, name string, task func(*cli
 
 // startArchivers starts one or two archivers on one object store.
 func (c *Cluster) startArchivers() {
-	c.objects = &objectStore{objects: map[string][]byte{}}
 	// With one base the log spans all faults, and with a short interval the faults hit the bases.
 	config := archive.Config{
 		Retention: pickOne(5*time.Second, time.Hour), BaseInterval: pickOne(2*time.Second, time.Hour), Parallelism: 2,
@@ -97,9 +96,9 @@ func (c *Cluster) planRestore() (plan *archive.Plan) {
 	return plan
 }
 
-// recordRestoredState replaces the cluster with one that is restored from the archive, and records its
-// content as a scan of the old cluster.
-func (c *Cluster) recordRestoredState() {
+// checkRestoredState replaces the cluster with one that is restored from the archive, and checks its
+// content as a scan of the old cluster, and then against the archive's own scan.
+func (c *Cluster) checkRestoredState() {
 	plan := c.planRestore()
 	c.trace.Logf("restore %s", plan.Target)
 	for _, m := range c.listMachines() {
@@ -134,6 +133,8 @@ func (c *Cluster) recordRestoredState() {
 	scan.Start, scan.End = c.recorder.Now(), c.recorder.Now()
 	scan.Snapshot.Version, scan.AtVersion = plan.Target.Version, &plan.Target.Version
 	c.recorder.Add(scan)
+	c.checkHistory()
+	c.checkPastChanges(ctx, plan.Target.Version, scan.Snapshot.Items)
 }
 
 func (c *Cluster) restorePart(ctx context.Context, version uint64, part bulkload.Part) error {

@@ -35,7 +35,7 @@ type Cluster struct {
 	// clients[i] calls nodes[i].
 	clients  []*workload.Client
 	recorder *workload.Recorder
-	// archivers write to objects. Both are nil unless the layout has an archive.
+	// archivers write to objects. There are none unless the layout has an archive.
 	archivers []*Machine
 	objects   *objectStore
 
@@ -44,6 +44,9 @@ type Cluster struct {
 
 	// standbyRegion is the cluster of a pair that is not the primary, once the switches so far are complete.
 	standbyRegion int
+	// operatorRegion is the cluster of a pair whose topology the current round changes.
+	operatorRegion int
+	versionJump    history.VersionJump
 
 	// afterRecovery has the steps that end the current round on the recovered cluster.
 	afterRecovery []func()
@@ -63,7 +66,8 @@ func newCluster(shape layout, events *trace.Trace, links *network.Network) *Clus
 	c := &Cluster{
 		layout: shape, trace: events, network: links, recorder: workload.NewRecorder(),
 		pauses: make(map[string][]history.Interval), failures: make(chan string),
-		result: Result{Layout: shape.name, FaultCounts: make(map[string]int)},
+		objects: &objectStore{objects: map[string][]byte{}},
+		result:  Result{Layout: shape.name, FaultCounts: make(map[string]int)},
 	}
 	links.Latency = pickOne[time.Duration](30, 250, 1500) * time.Microsecond
 	c.syncLatency = pickOne[time.Duration](100, 1000, 4000) * time.Microsecond
@@ -73,6 +77,9 @@ func newCluster(shape layout, events *trace.Trace, links *network.Network) *Clus
 	}
 	if shape.hasRelays {
 		c.relays = []*Machine{c.newRelay(1), c.newRelay(2)}
+	}
+	if shape.hasRelays && shape.hasStandby {
+		c.relays = append(c.relays, c.newRelay(3), c.newRelay(4))
 	}
 	maxPriority := pickOne[uint32](1, 1, 2)
 	hasPreferredNode := shape.mayPreferNode && rand.N(2) == 0
@@ -129,7 +136,7 @@ const transientRefusal = "too few reachable store processes"
 
 // runOperatorCommand runs the seqkv command against the current stores. Any failure but transientRefusal ends the run.
 func (c *Cluster) runOperatorCommand(arguments ...string) {
-	arguments = append(slices.Clip(arguments), "--stores="+strings.Join(c.listStoreAddresses(), ","))
+	arguments = append(slices.Clip(arguments), "--stores="+strings.Join(c.listRegionAddresses(c.operatorRegion), ","))
 	c.trace.Logf("seqkv %q", arguments)
 	c.waitUntil(fmt.Sprintf("seqkv %q succeeds", arguments), func(ctx context.Context) error {
 		err := c.runCommand(ctx, cli.Environment{}, arguments...)

@@ -42,7 +42,12 @@ var demotionFaults = []Fault{
 	{
 		Name: "rollback-after-promotion", Target: faultplan.StoreLeader, IsExclusive: true,
 		IsDestructive: true, MayBlock: true,
-		Inject: rollBackAfterPromotion,
+		Inject: func(c *Cluster, leader *Machine) func() { return rollBackAfterPromotion(c, leader, promotionLinkDelay) },
+	},
+	{
+		Name: "rollback-after-undelayed-promotion", Target: faultplan.StoreLeader, IsExclusive: true,
+		IsDestructive: true, MayBlock: true,
+		Inject: func(c *Cluster, leader *Machine) func() { return rollBackAfterPromotion(c, leader, 0) },
 	},
 }
 
@@ -78,6 +83,13 @@ func (c *Cluster) getRole(store *Machine) string {
 		return ""
 	}
 	return stores[index].Role
+}
+
+// isHeardAs reports whether the status has a report from store, with role. Without one, a learner is listed as a follower.
+func (c *Cluster) isHeardAs(store *Machine, role string) bool {
+	return slices.ContainsFunc(c.getStatus().Stores, func(listed *seqkvv1.ClusterStatus_Store) bool {
+		return listed.Name == store.name && listed.Role == role && listed.Health != "unreachable"
+	})
 }
 
 func (c *Cluster) hasFastDemotion() bool {
@@ -188,8 +200,9 @@ func restartWhileStoreIsGone(c *Cluster, gone *Machine) func() {
 }
 
 // rollBackAfterPromotion lets leader commit with only a voter that it has just promoted, and then forget
-// that. The other stores have the promotion in their logs, but do not know that it is committed.
-func rollBackAfterPromotion(c *Cluster, leader *Machine) func() {
+// that. The other stores have the promotion in their logs. A follower commits what it and the leader have synced, so
+// they do not know that it is committed if syncDelay puts the leader's sync after the delayed entry.
+func rollBackAfterPromotion(c *Cluster, leader *Machine, syncDelay time.Duration) func() {
 	promoted := pickOne(selectElements(c.stores, func(m *Machine) bool {
 		return m != leader && c.getRole(m) != "storage"
 	})...)
@@ -210,16 +223,18 @@ func rollBackAfterPromotion(c *Cluster, leader *Machine) func() {
 	removeDelay := c.network.AddRule(network.Rule{Delay: promotionLinkDelay, Matches: func(link network.Link) bool {
 		return link.From == leader.name && isFromOthers(leader)(link)
 	}})
+	leader.disk.SyncDelay = syncDelay
 	healPair()
 	deadline := time.Now().Add(longGap)
 	for _, role := range []string{"learner", "follower"} {
-		for time.Now().Before(deadline) && c.getRole(promoted) != role {
+		for time.Now().Before(deadline) && !c.isHeardAs(promoted, role) {
 			time.Sleep(rolePollInterval)
 		}
 	}
 	healLeader := c.holdLinks(isFromOthers(leader))
 	c.network.Reset(isFromOthers(leader))
 	removeDelay()
+	leader.disk.SyncDelay = 0
 	sleepUpTo(mediumGap)
 	healPair = c.holdLinks(isPairLink)
 	leader.process.Kill()

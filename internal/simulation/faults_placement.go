@@ -1,10 +1,15 @@
 package simulation
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/seqkv/seqkv/internal/store/bundled/admin"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology/topologytest"
+	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/faultplan"
 )
 
@@ -39,19 +44,38 @@ var (
 			return nil
 		}}
 
+	// mergeSeparatedShards is mergeShards with shards whose share of the slots never prevents a merge, and whose
+	// neighbors are on other stores.
+	mergeSeparatedShards = Fault{
+		Name: "merge-separated-shards", Target: faultplan.WholeCluster, IsExclusive: true, MayBlock: true,
+		Inject: func(c *Cluster, _ *Machine) func() {
+			c.splitShards(topologytest.MergeSplitKeys...)
+			time.Sleep(splitDelay)
+			c.runOperatorCommand("cluster", "rebalance")
+			return mergeShards.Inject(c, nil)
+		}}
+
 	// splitAfterMerge splits the first merged shard again, and cuts the power before a checkpoint can have either change.
 	splitAfterMerge = Fault{Name: "split-after-merge", Target: faultplan.WholeCluster, IsExclusive: true, MayBlock: true,
 		Inject: func(c *Cluster, _ *Machine) func() {
 			c.prepareMerges()
-			before := c.listShardStarts()
-			for deadline := time.Now().Add(mergeDelay + 2*longGap); time.Now().Before(deadline); time.Sleep(pollInterval) {
-				after := c.listShardStarts()
-				merged := selectElements(before, func(key string) bool { return !slices.Contains(after, key) })
-				if len(merged) > 0 {
-					c.runOperatorCommand("cluster", "split", "--no-wait", merged[0])
-					c.cutPower(c.stores...)
-					break
-				}
+			if starts, index := c.waitForMerge(mergeDelay + 2*longGap); index > 0 {
+				c.runOperatorCommand("cluster", "split", "--no-wait", starts[index])
+				c.cutPower(c.stores...)
+			}
+			return nil
+		}}
+
+	// splitTwiceAfterMerge is splitAfterMerge with shards whose share of the slots never prevents a merge. Its splits
+	// leave a shard with the keys of one merged shard and the slots of the other.
+	splitTwiceAfterMerge = Fault{
+		Name: "split-twice-after-merge", Target: faultplan.WholeCluster, IsExclusive: true, MayBlock: true,
+		Inject: func(c *Cluster, _ *Machine) func() {
+			c.splitShards(topologytest.MergeSplitKeys...)
+			c.prepareMerges()
+			if starts, index := c.waitForMerge(recoveryTimeout); index > 0 {
+				c.splitShards(starts[index-1]+"\x00", starts[index])
+				c.cutPower(c.stores...)
 			}
 			return nil
 		}}
@@ -79,6 +103,32 @@ func (c *Cluster) prepareMerges() {
 	c.cutPower(c.stores...)
 	c.waitForRecovery()
 	c.layout.storeFlags = flags
+}
+
+// waitForMerge returns the start keys before the next merge, and the index of the first one that it removed, which
+// is -1 after timeout.
+func (c *Cluster) waitForMerge(timeout time.Duration) (starts []string, index int) {
+	starts = c.listShardStarts()
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		after := c.listShardStarts()
+		if index := slices.IndexFunc(starts, func(key string) bool { return !slices.Contains(after, key) }); index >= 0 {
+			return starts, index
+		}
+	}
+	return starts, -1
+}
+
+// splitShards splits at keys in their order, in one change of the topology.
+func (c *Cluster) splitShards(keys ...string) {
+	request := &clusterpb.ChangeRequest{}
+	for _, key := range keys {
+		request.SplitKeys = append(request.SplitKeys, []byte(key))
+	}
+	operator := admin.NewOperator(&wire.Endpoint{Name: "operator"}, c.listStoreAddresses())
+	c.waitUntil(fmt.Sprintf("the shards are split at %q", keys), func(ctx context.Context) error {
+		_, err := operator.Change(ctx, request)
+		return err
+	})
 }
 
 func (c *Cluster) listShardStarts() (starts []string) {

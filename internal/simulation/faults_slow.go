@@ -159,22 +159,28 @@ func delayAllLinks(c *Cluster, _ *Machine) {
 	time.Sleep(roleMoveTimeout)
 }
 
+// stallLeaderLonger leaves the followers enough time for an election, as the backoff of the leader's connections can.
+var stallLeaderLonger = newHarmlessFault("stall-leader-longer", faultplan.WholeCluster, func(c *Cluster, _ *Machine) {
+	c.stallAllLinks(6*networkStallDuration/10, 4*networkStallDuration/10)
+})
+
 func stallAllLinksRepeatedly(c *Cluster, _ *Machine) {
-	c.stallAllLinks()
+	c.stallAllLinks(networkStallDuration, networkStallDuration/10)
 	for count := 1; count < firstStallCount && c.isFirstFault("stall-network"); count++ {
 		time.Sleep(longGap)
-		c.stallAllLinks()
+		c.stallAllLinks(networkStallDuration, networkStallDuration/10)
 	}
 }
 
-// stallAllLinks ends the stall of the store leader's links last, so that pre-votes would precede its heartbeats.
-func (c *Cluster) stallAllLinks() {
+// stallAllLinks ends the stall of the store leader's links leaderDelay later, so that pre-votes would precede its
+// heartbeats.
+func (c *Cluster) stallAllLinks(duration, leaderDelay time.Duration) {
 	leader := c.getRoles().GetStoreLeader()
 	defer c.network.AddRule(network.Rule{Matches: func(link network.Link) bool { return link.GetPeer(leader) != "" }})()
 	release := c.network.AddRule(network.Rule{Matches: matchAnyLink})
-	time.Sleep(networkStallDuration)
+	time.Sleep(duration)
 	release()
-	time.Sleep(networkStallDuration / 10)
+	time.Sleep(leaderDelay)
 }
 
 func queueAtMachine(c *Cluster, target *Machine) {

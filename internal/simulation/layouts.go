@@ -31,12 +31,22 @@ type layout struct {
 	hasDeadlines bool
 	// hasArchive adds archivers and long snapshots, and ends the run with a restore.
 	hasArchive bool
+	// hasArchiveFeed gives the nodes that archive.
+	hasArchiveFeed bool
 	// hasBulkLoads runs a bulk load during each round.
 	hasBulkLoads bool
 	// hasStandby makes the second half of the stores a standby cluster, and gives the nodes both.
 	hasStandby bool
+	// hasPromotion ends a run with a standby by the loss of the primary, in half of the runs during a new copy.
+	hasPromotion bool
+	// promotesDuringCopy makes that every run, when the copy has all rows but is not yet promotable.
+	promotesDuringCopy bool
+	// hasOnlyPuts does in every run what putsOnlyInterval does in some.
+	hasOnlyPuts bool
 	// hasScripts commits scripts beside the workload.
 	hasScripts bool
+	// hasConsumer runs a consumer with previous values beside the workload.
+	hasConsumer bool
 	// importsTables makes each import slow, and write tables as a large one does. It then takes over 10 s.
 	importsTables bool
 	// tenantCount, if not zero, adds tenants to the workload, and makes the row caches smaller than their rows.
@@ -62,13 +72,16 @@ var splitKeys = strings.Join([]string{
 var layouts = map[string]layout{
 	"three": {
 		storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: fastDemotionFlags,
-		extraFaults: []Fault{restartWhileCutOff},
+		extraFaults: []Fault{restartWhileCutOff, stallLeaderLonger},
 	},
 	"node-sequencer": {
 		storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: nodeSequencerFlags, mayPreferNode: true,
-		extraFaults: []Fault{deposeWithLateSuccessor, deposeWithLateSuccessor},
+		extraFaults: []Fault{deposeWithLateSuccessor, deposeWithLateSuccessor, stallBusyNetwork},
 	},
-	"relays": {storeCount: 3, replicaCount: 3, partitionCount: 1, hasRelays: true, mayPreferNode: true, hasDeadlines: true},
+	"relays": {
+		storeCount: 3, replicaCount: 3, partitionCount: 1, hasRelays: true, mayPreferNode: true, hasDeadlines: true,
+		extraFaults: []Fault{deposeBusyStoreLeader},
+	},
 	"relays-sharded": {
 		storeCount: 7, replicaCount: 3, partitionCount: 1, hasRelays: true, hasArchive: true,
 		storeFlags:  slices.Concat(forwardingFlags, []string{"--relay-stores", "3"}),
@@ -141,12 +154,16 @@ var layouts = map[string]layout{
 	},
 	"automatic": {
 		storeCount: 6, replicaCount: 3, partitionCount: 2, zoneCount: 3, storeFlags: automaticFlags,
-		extraFaults: []Fault{loseZone, loseZone, mergeShards, mergeShards, splitAfterMerge, addPartition},
+		extraFaults: []Fault{
+			loseZone, loseZone, mergeShards, mergeShards, mergeSeparatedShards, splitAfterMerge, splitTwiceAfterMerge, addPartition,
+		},
 	},
 	"sharded": {
 		storeCount: 6, replicaCount: 3, partitionCount: 2, storeFlags: shortLogFlags,
-		initFlags:   []string{"--split-keys", splitKeys},
-		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition, setReplicas, losePowerAndQueueStore},
+		initFlags: []string{"--split-keys", splitKeys},
+		extraFaults: []Fault{
+			splitAndMove, splitAndMove, addPartition, setReplicas, losePowerAndQueueStore, slowAllStorage, delayCopyReads,
+		},
 	},
 }
 
@@ -183,6 +200,18 @@ var scriptLayouts = map[string]layout{
 	},
 }
 
+// directedLayouts run only if they are named. Each always has a case that another layout has in a few runs.
+var directedLayouts = map[string]layout{
+	"node-sequencer-puts": {
+		storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: nodeSequencerFlags, mayPreferNode: true, hasOnlyPuts: true,
+	},
+	"standby-promotion-during-copy": func() layout {
+		shape := standbyLayouts["standby-promotion"]
+		shape.promotesDuringCopy = true
+		return shape
+	}(),
+}
+
 // knownIssueLayouts run only if they are named, because they are expected to fail.
 var knownIssueLayouts = map[string]layout{
 	"default-rebuild-delay": {
@@ -200,7 +229,9 @@ func (c *Config) selectLayout() (layout, []Fault, error) {
 	names := slices.Sorted(maps.Keys(layouts))
 	name := cmp.Or(c.Layout, names[c.Seed%uint64(len(names))])
 	shape, ok := layouts[name]
-	for _, named := range []map[string]layout{digestLayouts, scriptLayouts, standbyLayouts, knownIssueLayouts} {
+	for _, named := range []map[string]layout{
+		digestLayouts, scriptLayouts, consumerLayouts, archiveFeedLayouts, standbyLayouts, directedLayouts, knownIssueLayouts,
+	} {
 		if !ok {
 			shape, ok = named[name]
 		}
@@ -211,7 +242,7 @@ func (c *Config) selectLayout() (layout, []Fault, error) {
 	}
 	catalog := slices.Concat(commonFaults, shape.extraFaults)
 	if shape.hasStandby {
-		catalog = listPairFaults()
+		catalog = listPairFaults(shape)
 	} else if shape.hasRelays {
 		catalog = slices.Concat(catalog, relayFaults, relayFaults)
 	}

@@ -89,7 +89,7 @@ func (c *Cluster) newStore() *Machine {
 		feedRetention = maxRunDuration
 	}
 	m.main = func(ctx context.Context) error {
-		return c.runCommand(ctx, cli.Environment{FS: m.disk.Mount()}, slices.Concat([]string{
+		return c.runCommand(ctx, cli.Environment{FS: m.disk.Mount(), MinDumpBytes: 1}, slices.Concat([]string{
 			"store", "--name", m.name, "--listen", m.getAddress(), "--admin-listen", m.getAdminAddress(),
 			"--zone", m.zone, "--data-dir", "/data", "--memory", "256MiB", "--feed-retention", feedRetention.String(),
 			"--peers", strings.Join(c.listRegionAddresses(c.getRegion(m)), ","),
@@ -104,9 +104,10 @@ func (c *Cluster) newNode(number int, priority uint32) *Machine {
 	m.main = func(ctx context.Context) error {
 		m.process.AddCleanup(func() { m.db = nil })
 		for {
-			db, err := seqkv.Open(c.addStandbyOptions(ctx), seqkv.Config{
+			db, err := seqkv.Open(ctx, seqkv.Config{
 				Name: m.name, StoreAddresses: c.listStoreAddresses(), Priority: priority,
-				RelayAddress: c.getRelayAddress(number),
+				RelayAddress: c.getRelayAddress(number, 0), StandbyRelayAddress: c.getRelayAddress(number, 1),
+				StandbyStoreAddresses: c.listRegionAddresses(1), Archive: c.openNodeArchive(),
 			})
 			if err == nil {
 				m.db = db

@@ -78,6 +78,11 @@ func (s *objectStore) Get(_ context.Context, name string) (data []byte, err erro
 	return data, err
 }
 
+func (s *objectStore) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	data, err := s.Get(ctx, name)
+	return data[min(offset, int64(len(data))):min(offset+length, int64(len(data)))], err
+}
+
 func (s *objectStore) List(_ context.Context, directory, startAfter string) (names []string, err error) {
 	err = s.runCall(func() error {
 		isInDirectory := func(name string) bool { return strings.HasPrefix(name, directory+"/") && name > startAfter }

@@ -1,10 +1,11 @@
 package simulation
 
 import (
+	"context"
 	"flag"
 	"regexp"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,14 +14,13 @@ import (
 )
 
 var (
-	runsPlantedBugs = flag.Bool("planted-bugs", false, "build and run a simulator for each planted bug")
+	runsPlantedBugs = flag.Bool("planted-bugs", false, "run the simulator with each planted bug")
 	measuresMargins = flag.Bool("margins", false, "with -planted-bugs, log how many of -seed-count seeds find each bug")
 )
 
 const (
-	// A planted bug must be found within maxDetectionSeeds, of which detectionBatchSize run at once.
-	maxDetectionSeeds  = 120
-	detectionBatchSize = 4
+	// A planted bug must be found within maxDetectionSeeds.
+	maxDetectionSeeds = 120
 
 	// lostCommit matches the violations after a reported outcome is lost and its version is used again.
 	lostCommit = `(?m)^(final-outcome|snapshot|fresh-read|gap-free):`
@@ -34,7 +34,7 @@ const (
 	recentDirectory = "internal/store/bundled/log/recent"
 )
 
-// plantedBug replaces the only occurrence of original below directory.
+// plantedBug replaces the only occurrence of original below directory, which must be inside a function.
 type plantedBug struct {
 	name, directory, original, replacement string
 	// layout and faults, if set, make the runs reach the bug sooner.
@@ -55,9 +55,29 @@ var plantedBugs = []plantedBug{
 		layout: "three", expected: `(?m)^feed: .* repeated`,
 	},
 	{
+		name: "archive-watch-skips", directory: "internal/archivefeed",
+		original: "event.Version > next.mark.Version {", replacement: "event.Version > next.mark.Version+1 {",
+		layout: "archive-feed", faults: "watch-old-versions", expected: `(?m)^feed: .* skipped`,
+	},
+	{
+		name: "archive-watch-skips-at-return-to-log", directory: "internal/archivefeed",
+		original: "w.returnToLog(ctx)", replacement: "w.request.AfterVersion++\nw.returnToLog(ctx)",
+		layout: "archive-feed", faults: "watch-old-versions", expected: `(?m)^feed: .* skipped`,
+	},
+	{
+		name: "standby-drops-outcomes", directory: "internal/standby",
+		original: "packRecords(part.events), packRecords(part.outcomes)", replacement: "packRecords(part.events), nil",
+		layout: "standby-promotion", faults: "switch", expected: lostCommit,
+	},
+	{
+		name: "promotion-keeps-the-new-copy", directory: "internal/store/bundled/storage/shard",
+		original: "batch.Replicated.GetFallbackSequence() != 0 || ", replacement: "",
+		layout: "standby-promotion-during-copy", faults: "delay", expected: wrongRow + `|^promotion:`,
+	},
+	{
 		name: "no-guard", directory: "internal/store",
 		original: "&& !r.log.hasEntry(required) {", replacement: "&& false {",
-		layout: "node-sequencer", faults: "lose-drained-entries", expected: lostCommit,
+		layout: "node-sequencer-puts", faults: "lose-drained-entries", expected: lostCommit,
 	},
 	{
 		name: "no-fence", directory: "internal/store",
@@ -71,8 +91,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "prefetch-timeout-aborts", directory: "internal/sequencer/resolver",
-		original: "maxDeferredReads = 256", replacement: "maxDeferredReads = 0",
-		layout: "node-sequencer", faults: "stall-network", expected: `(?m)^justified:`,
+		original: "it.missingReadCount > maxDeferredReads ||", replacement: "it.missingReadCount > 0 ||",
+		layout: "node-sequencer", faults: "stall-busy-network", expected: `(?m)^justified:`,
 	},
 	{
 		name: "barrier-without-quorum", directory: "internal/store",
@@ -103,28 +123,29 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "recent-write-missed-by-scan", directory: recentDirectory,
-		original: "range batch.sorted[first:] {", replacement: "range batch.sorted[min(first+1, len(batch.sorted)):] {",
-		layout: "sharded", faults: "delay", expected: wrongRow,
+		original:    "for _, entry := range batch.sorted.findRange(keyRange, getKey) {",
+		replacement: "for rank, entry := range batch.sorted.findRange(keyRange, getKey) {\nif rank == 0 {\ncontinue\n}",
+		layout:      "sharded", faults: "slow-all-storage", expected: wrongRow,
 	},
 	{
 		name: "recent-write-after-snapshot", directory: recentDirectory,
 		original: "l.covered[last].endPosition) {", replacement: "l.covered[len(l.covered)-1].endPosition) {",
-		layout: "sharded", faults: "delay", expected: wrongRow,
+		layout: "sharded", faults: "slow-all-storage", expected: wrongRow,
 	},
 	{
 		name: "recent-range-delete-missed", directory: recentDirectory,
 		original: "rangeSequence > sequence &&", replacement: "rangeSequence > sequence+1 &&",
-		layout: "sharded", faults: "delay", expected: wrongRow,
+		layout: "sharded", faults: "slow-all-storage", expected: wrongRow,
 	},
 	{
 		name: "recent-copy-below-floor", directory: recentDirectory,
 		original: "result.Sequence < a.floor.Sequence || result.Version < a.floor.Version || ", replacement: "",
-		layout: "sharded", faults: "crash", expected: wrongRow,
+		layout: "sharded", faults: "slow-all-storage", expected: wrongRow,
 	},
 	{
 		name: "recent-copy-ahead-of-snapshot", directory: "internal/store/bundled/relay/router",
 		original: "hasAnswer && result.Version <= r.version &&", replacement: "hasAnswer &&",
-		layout: "sharded", faults: "delay", expected: wrongRow,
+		layout: "sharded", faults: "delay-copy-reads", expected: wrongRow,
 	},
 	{
 		name: "recent-read-at-uncommitted-version", directory: "internal/store/bundled/log/barrier",
@@ -132,7 +153,7 @@ var plantedBugs = []plantedBug{
 		replacement: "reply.Writes = writes\n" +
 			"if status := local.Log.GetStatus(); status.LastIndex > status.CommitIndex && committed.Sequence%16 == 0 {\n" +
 			"reply.Head.Version++\n}\n",
-		layout: "sharded", faults: "delay", expected: wrongRow,
+		layout: "sharded", faults: "slow-all-storage", expected: wrongRow,
 	},
 	{
 		name: "recovery-from-any-quorum", directory: "internal/store",
@@ -195,7 +216,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "stall-blames-the-leader", directory: "internal/store",
 		original: "if r.hasHeardQuorum(contactTicks) {", replacement: "if true {",
-		layout: "three", faults: "stall-network", expected: `progress: a role has moved`,
+		layout: "three", faults: "stall-leader-longer", expected: `progress: a role has moved`,
 	},
 	{
 		name: "failed-sequencer-returns", directory: "internal/sequencer",
@@ -215,7 +236,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "merge-of-a-partial-copy", directory: "internal/store",
 		original: "if isColocated && len(left.Placement.Leaving)", replacement: "if len(left.Placement.Leaving)",
-		layout: "automatic", faults: "merge-shards", expected: `^progress:`,
+		layout: "automatic", faults: "merge-separated-shards", expected: `^progress:`,
 	},
 	{
 		name: "move-skips-old-rows", directory: "internal/store",
@@ -232,7 +253,7 @@ var plantedBugs = []plantedBug{
 		original: "index == len(extents) || slot < extents[index].SlotStart {",
 		replacement: "index == len(extents) || slot < extents[index].SlotStart ||\n" +
 			"!GetRange(extents[index]).Overlaps(GetRange(inner)) {",
-		layout: "automatic", faults: "split-after-merge", expected: `^progress:`,
+		layout: "automatic", faults: "split-twice-after-merge", expected: `^progress:`,
 	},
 	{
 		name: "cache-shares-rows-before-base", directory: engineDirectory,
@@ -241,15 +262,20 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "cache-trusts-empty-ranges-of-list", directory: engineDirectory,
-		original: "return w.loadRange(cached.Start,",
+		original: "run.End, run.RowCount = append(",
 		replacement: "if cached.RowCount == 0 {\nempty := rowcache.Window{Start: cached.Start, End: cached.End}\n" +
-			"w.engine.populateWindow(w.engine.base.Load(), &empty, true)\n}\nreturn w.loadRange(cached.Start,",
+			"w.engine.populateWindow(w.engine.base.Load(), &empty, true)\n}\nrun.End, run.RowCount = append(",
 		layout: "large", faults: "foreign-cache-list", expected: wrongRow,
 	},
 	{
 		name: "cache-loads-image-without-deltas", directory: engineDirectory,
 		original: "offset == 0 || (!table.isImage &&", replacement: "offset == 0 || (false &&",
 		layout: "large", faults: "crash-restart", expected: wrongRow,
+	},
+	{
+		name: "cache-dump-loses-dirty-bits", directory: "internal/store/bundled/storage/rowcache",
+		original: "flags |= dumpIsDirty", replacement: "",
+		layout: "large", faults: "graceful-restart", expected: wrongRow,
 	},
 	{
 		name: "cache-index-skips-deletes", directory: "internal/store/bundled/storage/tableindex",
@@ -305,7 +331,7 @@ var plantedBugs = []plantedBug{
 	{
 		name: "held-verdict-released-by-later-epoch", directory: "internal/store",
 		original: "return p.HasSameEpoch(other) && p.Sequence", replacement: "return p.Sequence",
-		layout: "relays", faults: "partition-from-stores", expected: lostCommit,
+		layout: "relays", faults: "depose-busy-store-leader", expected: lostCommit,
 	},
 	{
 		name: "recovery-without-retry", directory: "internal/store",
@@ -352,60 +378,81 @@ type detection struct {
 	failure string
 }
 
-// findDetections executes count seeds at once, beginning with seed.
-func (b plantedBug) findDetections(t *testing.T, binary string, seed, count uint64) []detection {
-	candidates := make([]detection, count)
+// runSeed returns nil unless the run fails as expected.
+func (b plantedBug) runSeed(ctx context.Context, binary string, seed uint64) *detection {
+	r := run{
+		binary: binary, layout: b.layout, faults: b.faults, seed: seed,
+		environment: []string{overlay.VariantVariable + "=" + b.name},
+	}
+	if result, _ := r.execute(ctx); regexp.MustCompile(b.expected).MatchString(result.Failure) {
+		return &detection{r, result.Failure}
+	}
+	return nil
+}
+
+func (b plantedBug) countDetections(ctx context.Context, binary string) int64 {
+	var count atomic.Int64
 	var runs sync.WaitGroup
-	for index := range candidates {
+	for index := range *seedCount {
 		runs.Go(func() {
-			r := run{binary: binary, layout: b.layout, faults: b.faults, seed: seed + uint64(index)}
-			result, _ := r.execute(t.Context())
-			candidates[index] = detection{r, result.Failure}
+			if b.runSeed(ctx, binary, *firstSeed+index) != nil {
+				count.Add(1)
+			}
 		})
 	}
 	runs.Wait()
-	expected := regexp.MustCompile(b.expected)
-	return slices.DeleteFunc(candidates, func(d detection) bool { return !expected.MatchString(d.failure) })
+	return count.Load()
 }
 
-func (b plantedBug) findFirstDetection(t *testing.T, binary string) detection {
-	batchSize := min(detectionBatchSize, *seedCount)
-	for seed := *firstSeed; seed < *firstSeed+maxDetectionSeeds; seed += batchSize {
-		if detections := b.findDetections(t, binary, seed, batchSize); len(detections) > 0 {
-			return detections[0]
+// findDetection begins with one seed, and starts two more after each miss. So most bugs cost one run, and a rare one
+// soon has all cores. It returns nil after maxDetectionSeeds misses.
+func (b plantedBug) findDetection(ctx context.Context, binary string) *detection {
+	var runs sync.WaitGroup
+	defer runs.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results, seed := make(chan *detection, maxDetectionSeeds), *firstSeed
+	for missCount := range uint64(maxDetectionSeeds) {
+		for ; seed < *firstSeed+min(1+2*missCount, maxDetectionSeeds); seed++ {
+			seed := seed
+			runs.Go(func() { results <- b.runSeed(ctx, binary, seed) })
+		}
+		if found := <-results; found != nil {
+			return found
 		}
 	}
-	require.FailNow(t, "the planted bug was not found",
-		"no failure matches %q in %d seeds", b.expected, maxDetectionSeeds)
-	return detection{}
+	return nil
 }
 
 // TestPlantedBugs requires each bug to fail a run, and that run to fail alike when it is replayed.
 // Without -planted-bugs it only checks that each replacement still applies.
 func TestPlantedBugs(t *testing.T) {
 	t.Parallel()
-	if *runsPlantedBugs {
-		// This fills the build cache. Otherwise each concurrent build compiles the runtime and every dependency.
-		buildSimulator(t)
+	changes, patches := newOverlay(t), make(map[string]overlay.Patch)
+	for _, bug := range plantedBugs {
+		patches[bug.name] = overlay.Patch{Path: bug.directory, Original: bug.original, Replacement: bug.replacement}
 	}
+	require.Len(t, patches, len(plantedBugs), "names of the planted bugs")
+	require.NoError(t, changes.AddVariants(patches))
+	if !*runsPlantedBugs {
+		return
+	}
+	// This fills the build cache. Otherwise both builds compile the runtime and every dependency.
+	buildSimulator(t)
+	binary, err := changes.Build(t.Context(), t.TempDir())
+	require.NoError(t, err)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			patch := overlay.Patch{Path: bug.directory, Original: bug.original, Replacement: bug.replacement}
-			if !*runsPlantedBugs {
-				newOverlay(t, patch)
-				return
-			}
-			binary := buildSimulator(t, patch)
 			if *measuresMargins {
-				detections := bug.findDetections(t, binary, *firstSeed, *seedCount)
-				t.Logf("%s: found by %d of %d seeds", bug.name, len(detections), *seedCount)
+				t.Logf("%s: found by %d of %d seeds", bug.name, bug.countDetections(t.Context(), binary), *seedCount)
 				return
 			}
-			first := bug.findFirstDetection(t, binary)
-			t.Logf("seed %d: %.300s", first.seed, first.failure)
-			replayed, _ := first.execute(t.Context())
-			require.Equal(t, removeStack(first.failure), removeStack(replayed.Failure))
+			found := bug.findDetection(t.Context(), binary)
+			require.NotNil(t, found, "no failure matches %q in %d seeds", bug.expected, maxDetectionSeeds)
+			t.Logf("seed %d: %.300s", found.seed, found.failure)
+			replayed, _ := found.execute(t.Context())
+			require.Equal(t, removeStack(found.failure), removeStack(replayed.Failure))
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/cli"
 	"github.com/seqkv/seqkv/internal/simulation/network"
@@ -14,6 +15,8 @@ import (
 
 // relayNumbers has the relay of each node in a layout with relays. The last node has none.
 var relayNumbers = []int{1, 1, 2}
+
+const relaysPerRegion = 2
 
 // relayFaults have a relay as their target.
 var relayFaults = newRelayFaults("crash", "crash-restart", "graceful-restart", "pause", "clock-jump", "power-loss",
@@ -27,6 +30,18 @@ var partitionFromLastStores = Fault{Name: "partition-from-last-stores", Inject: 
 		return slices.ContainsFunc(stores, func(store *Machine) bool { return link.GetPeer(target.name) == store.name })
 	})
 }}
+
+// deposeBusyStoreLeader lets the relays hold verdicts of batches that never commit, and then learn of a later epoch.
+var deposeBusyStoreLeader = Fault{Name: "depose-busy-store-leader", Target: faultplan.StoreLeader, IsExclusive: true,
+	Inject: func(c *Cluster, leader *Machine) func() {
+		stop := c.startBusyWorkload()
+		sleepUpTo(mediumGap / 4)
+		heal := c.holdLinks(func(link network.Link) bool { return isLinkToStore(link, leader.name) })
+		sleepUpTo(maxBatchHold)
+		stop()
+		time.Sleep(longGap / 2)
+		return heal
+	}}
 
 func newRelayFaults(names ...string) (faults []Fault) {
 	catalog := append(slices.Clone(commonFaults), partitionFromLastStores)
@@ -51,17 +66,17 @@ func (c *Cluster) newRelay(number int) *Machine {
 	m := &Machine{name: fmt.Sprint("relay-", number), host: fmt.Sprint("127.0.4.", number)}
 	m.main = func(ctx context.Context) error {
 		return c.runCommand(ctx, cli.Environment{}, "relay", "--name", m.name, "--listen", m.getAddress(),
-			"--admin-listen", m.getAdminAddress(), "--stores", strings.Join(c.listStoreAddresses(), ","))
+			"--admin-listen", m.getAdminAddress(), "--stores", strings.Join(c.listRegionAddresses((number-1)/relaysPerRegion), ","))
 	}
 	return m
 }
 
-// getRelayAddress returns seqkv.Config.RelayAddress for the node with number.
-func (c *Cluster) getRelayAddress(number int) string {
-	if len(c.relays) == 0 || number > len(relayNumbers) {
+// getRelayAddress returns the relay of the node with number for the cluster in region, or "" if it has none.
+func (c *Cluster) getRelayAddress(number, region int) string {
+	if len(c.relays) <= region*relaysPerRegion || number > len(relayNumbers) {
 		return ""
 	}
-	return c.relays[relayNumbers[number-1]-1].getAddress()
+	return c.relays[region*relaysPerRegion+relayNumbers[number-1]-1].getAddress()
 }
 
 // checkRelays requires the relays to be ready, and their nodes to commit without a link to any store.

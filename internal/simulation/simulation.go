@@ -98,7 +98,7 @@ func (c *Cluster) runScenario(faults []Fault, seed uint64) {
 		Seed: rand.Uint64(), WorkersPerClient: pickOne(1, 2, 4),
 		// In a cluster that is almost idle, no later request completes what an earlier one left undone.
 		MeanPause:   pickOne[time.Duration](5, 10, 10, 20, 500) * time.Millisecond,
-		HasOnlyPuts: rand.N(putsOnlyInterval) == 0, HasDeadlines: c.layout.hasDeadlines,
+		HasOnlyPuts: rand.N(putsOnlyInterval) == 0 || c.layout.hasOnlyPuts, HasDeadlines: c.layout.hasDeadlines,
 		HasLongSnapshots: c.layout.hasArchive, TenantCount: c.layout.tenantCount, HasShortTenantValues: true,
 	}
 	stopLogins := func() {}
@@ -114,6 +114,10 @@ func (c *Cluster) runScenario(faults []Fault, seed uint64) {
 	if c.layout.hasScripts {
 		finishScripts = c.startScripts()
 	}
+	finishConsumer := func() {}
+	if c.layout.hasConsumer {
+		finishConsumer = c.startConsumer()
+	}
 	// With a generator of their own, the rounds depend on the seed and the faults, but not on the product's code.
 	random := rand.New(rand.NewPCG(seed, 0))
 	for range roundCount {
@@ -125,6 +129,7 @@ func (c *Cluster) runScenario(faults []Fault, seed uint64) {
 	}
 	c.deleteLoads()
 	finishScripts()
+	finishConsumer()
 	stopWorkload()
 	stopLogins()
 	process.SetPreemption(0, 0)
@@ -134,9 +139,11 @@ func (c *Cluster) runScenario(faults []Fault, seed uint64) {
 	if c.layout.hasStandby {
 		c.checkStandby()
 	}
+	if c.layout.hasPromotion {
+		c.checkPromotion(c.pickFaults(listMachineFaults(), random))
+	}
 	if c.layout.hasArchive {
-		c.recordRestoredState()
-		c.checkHistory()
+		c.checkRestoredState()
 	}
 }
 
@@ -161,8 +168,8 @@ func (c *Cluster) checkHistory() {
 		c.trace.Record("call", operation.ID, fmt.Append(nil, operation.Start, operation.End, operation.ErrorText))
 	}
 	report := history.Check(operations, history.Options{
-		MaxCallDuration: maxCallDuration, ClockSteps: c.clockSteps, Pauses: c.pauses,
-		HasOtherWriters: c.layout.hasBulkLoads || c.layout.hasScripts,
+		MaxCallDuration: maxCallDuration, ClockSteps: c.clockSteps, Pauses: c.pauses, VersionJump: c.versionJump,
+		HasOtherWriters: c.versionJump.To != 0 || c.layout.hasBulkLoads || c.layout.hasScripts || c.layout.hasConsumer,
 	})
 	c.result.OperationCount, c.result.CommitCount = report.OperationCount, report.StatusCounts[history.Committed]
 	if len(report.Violations) > 0 {

@@ -42,15 +42,33 @@ const (
 // runSlots limits the simulators that run at once. Each keeps one core busy.
 var runSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
 
-func buildSimulator(t *testing.T, patches ...overlay.Patch) string {
-	binary, err := newOverlay(t, patches...).Build(t.Context(), t.TempDir())
-	require.NoError(t, err)
-	return binary
+// simulator is built once for all tests, in a directory that TestMain removes.
+var simulator struct {
+	build           sync.Once
+	directory, path string
+	err             error
+}
+
+func TestMain(m *testing.M) {
+	m.Run()
+	_ = os.RemoveAll(simulator.directory)
+}
+
+func buildSimulator(t *testing.T) string {
+	changes := newOverlay(t)
+	simulator.build.Do(func() {
+		//nolint:usetesting // t.TempDir is removed while other tests need the simulator.
+		if simulator.directory, simulator.err = os.MkdirTemp("", "simulator"); simulator.err == nil {
+			simulator.path, simulator.err = changes.Build(t.Context(), simulator.directory)
+		}
+	})
+	require.NoError(t, simulator.err)
+	return simulator.path
 }
 
 // newOverlay skips the test on an unsupported toolchain, unless SEQKV_REQUIRE_SIMULATION is set.
-func newOverlay(t *testing.T, patches ...overlay.Patch) *overlay.Overlay {
-	changes, err := overlay.New(t.Context(), patches...)
+func newOverlay(t *testing.T) *overlay.Overlay {
+	changes, err := overlay.New(t.Context())
 	if errors.Is(err, overlay.ErrUnsupportedToolchain) && os.Getenv("SEQKV_REQUIRE_SIMULATION") == "" {
 		t.Skip(err)
 	}
@@ -67,7 +85,11 @@ type run struct {
 
 // execute returns the result and the log. A simulator that ends without a result has failed.
 func (r run) execute(ctx context.Context) (result Result, log string) {
-	runSlots <- struct{}{}
+	select {
+	case runSlots <- struct{}{}:
+	case <-ctx.Done():
+		return Result{Failure: "simulator: " + ctx.Err().Error()}, ""
+	}
 	defer func() { <-runSlots }()
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/cli"
-	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/simulation/network"
 	"github.com/seqkv/seqkv/internal/simulation/process"
 	"github.com/seqkv/seqkv/test/faultplan"
+	"github.com/seqkv/seqkv/test/history"
 )
 
 // regionDelay is half the round trip between the stores of a pair.
@@ -25,11 +25,15 @@ var standbyLayouts = map[string]layout{
 		storeCount: 8, replicaCount: 3, partitionCount: 2, hasStandby: true, hasRelays: true, mayPreferNode: true,
 		initFlags: []string{"--split-keys", splitKeys},
 	},
+	"standby-promotion": {
+		storeCount: 8, replicaCount: 3, partitionCount: 1, hasStandby: true, hasPromotion: true,
+		initFlags: []string{"--split-keys", splitKeys}, storeFlags: []string{"--log-retention", "1MiB"},
+	},
 }
 
 // switchRoles runs during the other faults of its round. The command may be killed at any step, and is repeated after them.
 var switchRoles = Fault{Name: "switch", Target: faultplan.WholeCluster, MayBlock: true, Inject: func(c *Cluster, _ *Machine) func() {
-	region := c.standbyRegion
+	region, start := c.standbyRegion, c.recorder.Now()
 	command := process.Start("operator", func(ctx context.Context) error {
 		return c.runCommand(ctx, cli.Environment{}, c.newStandbyCommand(region, "switch")...)
 	}, func(error) {})
@@ -39,7 +43,9 @@ var switchRoles = Fault{Name: "switch", Target: faultplan.WholeCluster, MayBlock
 	c.afterRecovery = append(c.afterRecovery, func() {
 		command.Kill()
 		c.repeatCommand(c.newStandbyCommand(region, "switch"))
-		c.standbyRegion = 1 - region
+		if c.standbyRegion = 1 - region; c.hasClockJump {
+			c.clockSteps = append(c.clockSteps, history.Interval{Start: start, End: c.recorder.Now()})
+		}
 	})
 	return nil
 }}
@@ -47,12 +53,48 @@ var switchRoles = Fault{Name: "switch", Target: faultplan.WholeCluster, MayBlock
 var partitionRegions = Fault{Name: "partition-regions", Target: faultplan.WholeCluster,
 	Inject: func(c *Cluster, _ *Machine) func() { return c.holdLinks(c.isBetweenRegions) }}
 
-// listPairFaults leaves out the faults that take all stores for one cluster or need a relay for each, and steps of only one cluster's time.
-func listPairFaults() []Fault {
-	faults := slices.DeleteFunc(slices.Concat(processFaults, networkFaults, diskFaults), func(fault Fault) bool {
+// stepRegionClock restarts all stores of the standby under another wall clock, which a switch then makes cluster time.
+var stepRegionClock = Fault{Name: "step-standby-clock", Target: faultplan.WholeCluster, MayBlock: true, IsExclusive: true,
+	Inject: func(c *Cluster, _ *Machine) func() {
+		offset := pickOne(3*time.Second, 10*time.Second) * pickOne[time.Duration](-1, 1)
+		c.trace.Logf("clock offset is %s", offset)
+		for _, m := range c.stores {
+			if c.getRegion(m) == c.standbyRegion {
+				m.clockOffset = offset
+				c.cutPower(m)
+			}
+		}
+		c.hasClockJump = true
+		return nil
+	}}
+
+// newRegionChange returns change, a change of the topology, for the cluster of its target or for a random one.
+func newRegionChange(change Fault) Fault {
+	inject := change.Inject
+	change.Inject = func(c *Cluster, target *Machine) func() {
+		if c.operatorRegion = rand.N(2); target != nil {
+			c.operatorRegion = c.getRegion(target)
+		}
+		return inject(c, target)
+	}
+	return change
+}
+
+// listMachineFaults leaves out the faults that take all stores for one cluster.
+func listMachineFaults() []Fault {
+	return slices.DeleteFunc(slices.Concat(processFaults, networkFaults, diskFaults), func(fault Fault) bool {
 		return fault.Name == "clock-jump" || fault.Name == "rollback-with-stale-peer"
 	})
-	return slices.Concat(faults, slices.Repeat([]Fault{switchRoles, switchRoles, switchRoles, partitionRegions}, 5))
+}
+
+func listPairFaults(shape layout) []Fault {
+	changes := []Fault{stepRegionClock, newRegionChange(replaceStore), newRegionChange(replaceLostStore), newRegionChange(splitAndMove)}
+	faults := slices.Concat(listMachineFaults(), changes, changes,
+		slices.Repeat([]Fault{switchRoles, switchRoles, switchRoles, partitionRegions}, 6))
+	if shape.hasRelays {
+		return slices.Concat(faults, relayFaults)
+	}
+	return faults
 }
 
 // getRegion returns 1 for a store of the second cluster, and otherwise 0.
@@ -76,10 +118,6 @@ func (c *Cluster) isBetweenRegions(link network.Link) bool {
 	from := slices.IndexFunc(c.stores, func(m *Machine) bool { return m.name == link.From })
 	to := slices.IndexFunc(c.stores, func(m *Machine) bool { return m.name == link.To })
 	return from >= 0 && to >= 0 && c.getRegion(c.stores[from]) != c.getRegion(c.stores[to])
-}
-
-func (c *Cluster) addStandbyOptions(ctx context.Context) context.Context {
-	return node.WithStandbyOptions(ctx, node.StandbyOptions{StoreAddresses: c.listRegionAddresses(1)})
 }
 
 func (c *Cluster) newStandbyCommand(region int, arguments ...string) []string {
@@ -110,8 +148,7 @@ func (c *Cluster) startStandby() {
 
 // checkStandby makes the standby the primary, and adds all of its rows and outcomes to the history.
 func (c *Cluster) checkStandby() {
-	c.repeatCommand(c.newStandbyCommand(c.standbyRegion, "switch"))
-	c.waitForRecovery()
+	c.runRound([]Fault{switchRoles})
 	c.completeHistory()
 	c.checkHistory()
 }

@@ -9,5 +9,6 @@ func TestPairSwitchesWithoutLoss(t *testing.T) {
 	runSeeds(t, []run{
 		{binary: binary, seed: *firstSeed, layout: "standby"},
 		{binary: binary, seed: *firstSeed, layout: "standby-sharded"},
+		{binary: binary, seed: *firstSeed, layout: "standby-promotion"},
 	})
 }

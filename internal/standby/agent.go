@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
@@ -31,8 +32,8 @@ type Config struct {
 	PrimaryArchive objectstore.Store
 }
 
-// Agent does the work of a pair inside a store process with a replica of the log. On a standby it runs the follower,
-// and on a new primary it informs the predecessor. In any other cluster it has no goroutine.
+// Agent does the work of a pair inside a store process. On a standby it shares the copy and warms the cache. With a replica
+// of the log it also runs the follower, and on a new primary informs the predecessors. Otherwise it has no goroutine.
 type Agent struct {
 	config Config
 	local  Cluster
@@ -42,6 +43,8 @@ type Agent struct {
 	// hasPrecedence lets this process replace the follower at once. It is set when it becomes the leader of the log.
 	hasPrecedence atomic.Bool
 	failureLog    rate.Sometimes
+	// archiveOutage belongs to the follower, and outlasts its tenure.
+	archiveOutage outage
 
 	mutex    sync.Mutex
 	duty     duty
@@ -52,9 +55,9 @@ type Agent struct {
 
 // duty is what an Agent has to do. A change restarts its task. The zero value is none.
 type duty struct {
-	isFollowing, isInforming, isLeader bool
-	term                               uint64
-	partitionCount                     int
+	isFollowing, isInforming, isWarming, isLeader bool
+	term                                          uint64
+	partitionCount                                int
 }
 
 // NewAgent returns an idle Agent. The caller must call Close.
@@ -63,6 +66,7 @@ func NewAgent(config Config) *Agent {
 	a.local = Cluster{log: config.Log, describe: func() *pb.PeerCluster {
 		return describeCluster(config.Endpoint.GetClusterID(), a.view.Load())
 	}}
+	config.Endpoint.Handle(sliceService, a.serveSlicePart)
 	return a
 }
 
@@ -89,7 +93,10 @@ func (a *Agent) ObserveView(view *pb.View) {
 		if next.isFollowing {
 			a.tasks.Go(func() { a.repeatTask(ctx, "follow the primary", a.followPrimary) })
 		} else if next.isInforming {
-			a.tasks.Go(func() { a.repeatTask(ctx, "inform the former primary", a.informPredecessor) })
+			a.tasks.Go(func() { a.repeatTask(ctx, "inform the former primary", a.informPredecessors) })
+		}
+		if cache, hasCache := a.config.Log.(rowCache); hasCache && next.isWarming {
+			a.tasks.Go(func() { a.warmCache(ctx, cache) })
 		}
 	}
 }
@@ -97,12 +104,13 @@ func (a *Agent) ObserveView(view *pb.View) {
 func (a *Agent) selectDuty(view *pb.View) duty {
 	switch replication := view.State.Replication; {
 	case !slices.Contains(view.LogAddresses, a.config.Address):
+		return duty{isWarming: replication.Role == pb.Replication_ROLE_STANDBY, term: replication.Term}
 	case replication.Role == pb.Replication_ROLE_STANDBY:
 		return duty{
-			isFollowing: true, isLeader: slices.Index(view.LeaderAddresses, a.config.Address) == 0,
+			isFollowing: true, isWarming: true, isLeader: slices.Index(view.LeaderAddresses, a.config.Address) == 0,
 			term: replication.Term, partitionCount: len(view.LeaderAddresses),
 		}
-	case replication.Role == pb.Replication_ROLE_PRIMARY && replication.Succession != nil:
+	case replication.Role == pb.Replication_ROLE_PRIMARY && len(listSuccessions(replication)) > 0:
 		return duty{isInforming: true, term: replication.Term}
 	}
 	return duty{}
@@ -147,20 +155,26 @@ func (a *Agent) followPrimary(ctx context.Context) error {
 	}
 	a.hasPrecedence.Store(false)
 	slog.Info("following the primary", "cluster_id", replication.Peer.ClusterId, "epoch", state.Epoch, "version", state.Version)
-	return newFollower(a.config, a.local, primary, state).run(ctx, len(view.LeaderAddresses))
+	return newFollower(a, primary, state).run(ctx, len(view.LeaderAddresses))
 }
 
-func (a *Agent) informPredecessor(ctx context.Context) error {
+func (a *Agent) informPredecessors(ctx context.Context) error {
 	replication := a.view.Load().State.Replication
-	if replication.Role != pb.Replication_ROLE_PRIMARY || replication.Succession == nil {
+	if replication.Role != pb.Replication_ROLE_PRIMARY {
 		return nil
 	}
-	predecessor, err := connectToPeer(ctx, a.config.Endpoint, replication.Succession.Predecessor)
-	if err != nil {
-		return err
+	var calls errgroup.Group
+	for _, succession := range listSuccessions(replication) {
+		calls.Go(func() error {
+			predecessor, err := connectToPeer(ctx, a.config.Endpoint, succession.Predecessor)
+			if err != nil {
+				return err
+			}
+			defer predecessor.Client.Close()
+			return endSuccession(ctx, a.local, predecessor.Cluster, replication.Term, succession)
+		})
 	}
-	defer predecessor.Client.Close()
-	return endSuccession(ctx, a.local, predecessor.Cluster, replication)
+	return calls.Wait()
 }
 
 // Close stops the work of a.

@@ -85,13 +85,7 @@ func clipEvents(events [][]byte, end []byte) (clipped [][]byte, err error) {
 		if err := event.Decode(encoded); err != nil {
 			return nil, err
 		}
-		kept := event.Changes[:0]
-		for _, change := range event.Changes {
-			if change, isInRange := change.Clip(txn.Range{End: end}); isInRange {
-				kept = append(kept, change)
-			}
-		}
-		if event.Changes = kept; len(kept) > 0 {
+		if event.ClipChanges(txn.Range{End: end}, true); len(event.Changes) > 0 {
 			clipped = append(clipped, txn.AppendEvent(nil, &event))
 		}
 	}

@@ -1,14 +1,11 @@
 package standby
 
 import (
-	"context"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/seqkv/seqkv/internal/bulkload"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -72,31 +69,4 @@ func TestClockLeadOfTheStandbyExpiresNoKeyEarly(t *testing.T) {
 		require.Equal(t, primaryTime-primaryLag, batch.Time)
 		require.LessOrEqual(t, primaryTime+lead-batch.CommitClock.Lag, primaryTime-primaryLag)
 	}
-}
-
-func TestSliceStartsInsideACell(t *testing.T) {
-	keys := [][]string{{"a", "b"}, {"c", "d", "e"}, {"f"}, {"g"}}
-	source := &bulkload.Source{ReadCells: func(_ context.Context, first, end int, emit func(*pb.Row) error) error {
-		for _, key := range slices.Concat(keys[first:end]...) {
-			if err := emit(&pb.Row{Key: []byte(key)}); err != nil {
-				return err
-			}
-		}
-		return nil
-	}}
-	for _, cell := range keys {
-		source.Cells = append(source.Cells, bulkload.Cell{Start: []byte(cell[0]), ByteCount: 10})
-	}
-	slice, byteCount, isLast := selectSlice(source, []byte("d"), 11)
-	require.Equal(t, txn.Range{Start: []byte("d"), End: []byte("g")}, slice.GetRange())
-	require.EqualValues(t, 20, byteCount)
-	require.False(t, isLast)
-	var actual []string
-	require.NoError(t, slice.ReadCells(t.Context(), 0, len(slice.Cells), func(row *pb.Row) error {
-		actual = append(actual, string(row.Key))
-		return nil
-	}))
-	require.Equal(t, []string{"d", "e", "f"}, actual)
-	_, _, isLast = selectSlice(source, slice.End, 11)
-	require.True(t, isLast)
 }

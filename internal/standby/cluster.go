@@ -38,7 +38,7 @@ func Connect(ctx context.Context, identity *wire.Endpoint, clusterID string, add
 	defer cancel()
 	endpoint := &wire.Endpoint{Name: identity.Name, ClientTLS: identity.ClientTLS}
 	endpoint.SetClusterID(clusterID)
-	stores, err := client.Open(ctx, client.Config{Endpoint: endpoint, Addresses: addresses, AcceptsLag: true, IsInOtherRegion: true})
+	stores, err := client.Open(ctx, client.Config{Endpoint: endpoint, Addresses: addresses, AcceptsLag: true})
 	if err != nil {
 		return nil, err
 	}
@@ -48,8 +48,14 @@ func Connect(ctx context.Context, identity *wire.Endpoint, clusterID string, add
 
 // connectToPeer is Connect for a store process, whose name may exist in both clusters.
 func connectToPeer(ctx context.Context, identity *wire.Endpoint, peer *pb.PeerCluster) (*Connection, error) {
-	identity = &wire.Endpoint{Name: identity.Name + PeerNameSuffix, ClientTLS: identity.ClientTLS}
-	return Connect(ctx, identity, peer.GetClusterId(), peer.GetAddresses())
+	return Connect(ctx, newPeerEndpoint(identity, peer.GetClusterId()), peer.GetClusterId(), peer.GetAddresses())
+}
+
+// newPeerEndpoint returns the identity of a store process toward the other cluster, which has clusterID.
+func newPeerEndpoint(identity *wire.Endpoint, clusterID string) *wire.Endpoint {
+	endpoint := &wire.Endpoint{Name: identity.Name + PeerNameSuffix, ClientTLS: identity.ClientTLS}
+	endpoint.SetClusterID(clusterID)
+	return endpoint
 }
 
 func describeCluster(clusterID string, view *pb.View) *pb.PeerCluster {

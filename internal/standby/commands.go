@@ -10,11 +10,9 @@ import (
 	"github.com/seqkv/seqkv/internal/bulkload"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
-	"github.com/seqkv/seqkv/internal/store/clustertime"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
-	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // maxSwitchLag is the time within which a standby must apply a batch of the primary before that is fenced.
@@ -37,8 +35,10 @@ func (c *Connection) ConnectToPeer(ctx context.Context, state *pb.State) (*Conne
 type StartOptions struct {
 	// MinBulkBytes is the size from which rows bypass the log.
 	MinBulkBytes int64
-	// CopiesAgain makes a standby that has stopped give up its state. It cannot be promoted until it has the new copy.
-	CopiesAgain bool
+	// DiscardsFallback makes a standby that is copying again give up its last complete state, and the disk space of that.
+	// It is off by default because the standby then cannot be promoted until it has all rows. Set it when the disks
+	// cannot hold both states. See journal/standby-copy.md.
+	DiscardsFallback bool
 }
 
 // Start makes standby, a new cluster, copy and follow primary. The stores of standby do that by themselves afterwards.
@@ -53,7 +53,8 @@ func Start(ctx context.Context, standby, primary *Connection, options StartOptio
 			return err
 		} else if bulkload.CheckSupport(status) != nil {
 			return txn.ErrIncompatible.Withf("a standby requires the bundled store at cluster version 6, but cluster %q has "+
-				"the backend %q and version %d", status.ClusterId, status.Backend, status.GetState().GetClusterVersion())
+				"the backend %q and version %d; to raise that, upgrade its processes and run 'seqkv upgrade finalize'",
+				status.ClusterId, status.Backend, status.GetState().GetClusterVersion())
 		}
 	}
 	state, err := standby.FetchState(ctx)
@@ -69,10 +70,6 @@ func Start(ctx context.Context, standby, primary *Connection, options StartOptio
 	primaryState, err := primary.FetchState(ctx)
 	if err != nil {
 		return err
-	} else if options.CopiesAgain && !isNew && !state.Restoring && state.Replication.Failure == "" {
-		return txn.ErrInvalidArgument.Withf("--copy-again is for a standby that has stopped, and this one has not")
-	} else if options.CopiesAgain && !isNew && !state.Restoring && max(primaryState.RestoreTime, 1) != max(state.RestoreTime, 1) {
-		return txn.ErrInvalidArgument.Withf("%w", errOtherHistory)
 	} else if err := checkCanAttach(primaryState, standbyPeer.ClusterId); err != nil {
 		return err
 	}
@@ -85,8 +82,8 @@ func Start(ctx context.Context, standby, primary *Connection, options StartOptio
 		Action: pb.ReplicationUpdate_ACTION_BEGIN_COPY, Term: term, Peer: primaryPeer, LineageId: lineageID,
 		MinBulkBytes: options.MinBulkBytes,
 	}
-	if options.CopiesAgain && !isNew {
-		begin.Action = pb.ReplicationUpdate_ACTION_REPEAT_COPY
+	if options.DiscardsFallback && !isNew {
+		begin.Action = pb.ReplicationUpdate_ACTION_DISCARD_FALLBACK
 	}
 	_, err = standby.sendUpdate(ctx, 0, begin)
 	if errors.Is(err, txn.ErrFenced) && primaryState.Replication.GetPeer() == nil {
@@ -120,8 +117,8 @@ func Remove(ctx context.Context, primary *Connection) (clusterID string, err err
 	}
 	replication := state.Replication
 	request := &pb.ReplicationUpdate{Action: pb.ReplicationUpdate_ACTION_DETACH, Term: replication.GetTerm(), Peer: replication.GetPeer()}
-	if request.Peer == nil {
-		request.Action, request.Peer = pb.ReplicationUpdate_ACTION_END_SUCCESSION, replication.GetSuccession().GetPredecessor()
+	if pending := listSuccessions(replication); request.Peer == nil && len(pending) > 0 {
+		request.Action, request.Peer = pb.ReplicationUpdate_ACTION_END_SUCCESSION, pending[0].Predecessor
 	}
 	if request.Peer == nil {
 		return "", txn.ErrInvalidArgument.Withf("the cluster has no standby")
@@ -156,7 +153,7 @@ func Switch(ctx context.Context, standby *Connection) error {
 		}
 	}
 	if state.Replication.Succession != nil && !state.Replication.Succession.IsPromotion {
-		if err := endSuccession(ctx, standby.Cluster, peer.Cluster, state.Replication); err != nil {
+		if err := endSuccession(ctx, standby.Cluster, peer.Cluster, state.Replication.Term, state.Replication.Succession); err != nil {
 			return fmt.Errorf("the cluster is the primary now, but its predecessor does not follow it yet: %w", err)
 		}
 	}
@@ -170,12 +167,15 @@ func handOver(ctx context.Context, standby, primary Cluster, term uint64) (*pb.S
 	}
 	fenced, err := primary.sendUpdate(ctx, 0,
 		&pb.ReplicationUpdate{Action: pb.ReplicationUpdate_ACTION_FENCE, Term: term, Peer: standby.describe()})
-	for err == nil {
+	if err == nil {
+		if err = waitForLastBatch(ctx, standby, fenced); err != nil && CancelSwitch(context.WithoutCancel(ctx), primary) == nil {
+			return nil, fmt.Errorf("the switch was canceled, and the primary takes commits again: %w", err)
+		}
+	}
+	if err == nil {
 		var state *pb.State
-		if state, err = takeOver(ctx, standby, primary.describe(), fenced); err == nil {
+		if state, err = takeOver(ctx, standby, primary, fenced); err == nil {
 			return state, nil
-		} else if (state == nil || state.Replication.Term == term) && wakeup.Sleep(ctx, timing.MinResponseTimeout) {
-			err = nil
 		}
 	}
 	// The follower may have completed a switch that an earlier call began.
@@ -183,7 +183,7 @@ func handOver(ctx context.Context, standby, primary Cluster, term uint64) (*pb.S
 		return state, nil
 	}
 	return nil, fmt.Errorf("the primary may be fenced, and the standby takes over once it has the last batch; "+
-		"run the command again: %w", err)
+		"run the command again, or 'seqkv standby cancel-switch': %w", err)
 }
 
 // waitUntilCaughtUp returns nil once standby has applied a batch of primary within maxSwitchLag, or if the switch from
@@ -218,24 +218,41 @@ func waitUntilCaughtUp(ctx context.Context, standby, primary Cluster, term uint6
 	}
 }
 
-// takeOver makes standby the primary, if it has applied the last batch of primary, whose state is fenced.
-func takeOver(ctx context.Context, standby Cluster, primary *pb.PeerCluster, fenced *pb.State) (*pb.State, error) {
-	return standby.sendUpdate(ctx, 0, &pb.ReplicationUpdate{
-		Action: pb.ReplicationUpdate_ACTION_TAKE_OVER, Term: fenced.Replication.Term, Peer: primary,
+// takeOver makes standby the primary. It must have applied the last batch of primary, whose state is fenced. The release
+// comes first, so a primary that is not released knows that it has no successor.
+func takeOver(ctx context.Context, standby, primary Cluster, fenced *pb.State) (*pb.State, error) {
+	request := &pb.ReplicationUpdate{
+		Action: pb.ReplicationUpdate_ACTION_RELEASE, Term: fenced.Replication.Term, Peer: standby.describe(),
 		Position: &pb.ReplicationPosition{Sequence: fenced.Sequence, Version: fenced.Version},
+	}
+	if err := copyRecordings(ctx, standby, fenced); err != nil {
+		return nil, err
+	} else if _, err := primary.sendUpdate(ctx, 0, request); err != nil {
+		return nil, err
+	}
+	return standby.sendUpdate(ctx, 0, &pb.ReplicationUpdate{
+		Action: pb.ReplicationUpdate_ACTION_TAKE_OVER, Term: request.Term, Peer: primary.describe(), Position: request.Position,
+		Inherited: store.ListUnfenced(fenced.Replication),
 	})
 }
 
-// endSuccession tells predecessor that successor has become the primary with replication.
-func endSuccession(ctx context.Context, successor, predecessor Cluster, replication *pb.Replication) error {
+// listSuccessions returns the changes of roles of which a primary with replication must still inform the predecessors.
+func listSuccessions(replication *pb.Replication) []*pb.Succession {
+	if replication.GetSuccession() == nil {
+		return replication.GetInherited()
+	}
+	return append([]*pb.Succession{replication.Succession}, replication.Inherited...)
+}
+
+// endSuccession tells predecessor of succession, and that primary is the primary of term.
+func endSuccession(ctx context.Context, primary, predecessor Cluster, term uint64, succession *pb.Succession) error {
 	if _, err := predecessor.sendUpdate(ctx, 0, &pb.ReplicationUpdate{
-		Action: pb.ReplicationUpdate_ACTION_YIELD, Term: replication.Term, Peer: successor.describe(),
-		Succession: replication.Succession,
+		Action: pb.ReplicationUpdate_ACTION_YIELD, Term: term, Peer: primary.describe(), Succession: succession,
 	}); err != nil {
 		return err
 	}
-	_, err := successor.sendUpdate(ctx, 0, &pb.ReplicationUpdate{
-		Action: pb.ReplicationUpdate_ACTION_END_SUCCESSION, Term: replication.Term, Peer: replication.Succession.Predecessor,
+	_, err := primary.sendUpdate(ctx, 0, &pb.ReplicationUpdate{
+		Action: pb.ReplicationUpdate_ACTION_END_SUCCESSION, Term: term, Peer: succession.Predecessor,
 	})
 	return err
 }
@@ -251,100 +268,5 @@ func waitForSequencer(ctx context.Context, cluster Cluster) error {
 		} else if !wakeup.Sleep(ctx, timing.MinResponseTimeout) {
 			return txn.ErrUnavailable.Withf("the cluster is the primary now, but has no sequencer yet")
 		}
-	}
-}
-
-// Promote makes cluster, a standby or a fenced primary, the primary of a new history, and waits for its sequencer. It
-// refuses while the primary answers. A repetition returns the same result.
-func Promote(ctx context.Context, cluster *Connection) (*pb.Promotion, error) {
-	state, err := cluster.FetchState(ctx)
-	if err == nil && !store.IsPrimary(state) {
-		err = checkPrimaryIsGone(ctx, cluster, state)
-	}
-	for err == nil && !store.IsPrimary(state) {
-		if err = commitPromotion(ctx, cluster.Cluster, state); err == nil || errors.Is(err, txn.ErrFenced) {
-			state, err = cluster.FetchState(ctx)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	promotion := state.Replication.GetPromotion()
-	if promotion == nil {
-		return nil, txn.ErrInvalidArgument.Withf("the cluster is a primary already, and has not been promoted")
-	}
-	// A node whose estimate of cluster time is behind would create IDs that precede the promotion.
-	wakeup.Sleep(ctx, time.Duration(state.RestoreTime-cluster.Client.Now())*time.Microsecond+clustertime.MaxError)
-	return promotion, waitForSequencer(ctx, cluster.Cluster)
-}
-
-// checkPrimaryIsGone returns nil if neither this process nor the follower gets an answer from a peer that could take
-// commits, or could complete a switch. before is the state of cluster.
-func checkPrimaryIsGone(ctx context.Context, cluster *Connection, before *pb.State) error {
-	if err := checkCanPromote(before); err != nil {
-		return err
-	}
-	if peer, err := cluster.ConnectToPeer(ctx, before); err == nil {
-		defer peer.Client.Close()
-		if role := peer.Client.GetView().State.Replication.GetRole(); role == pb.Replication_ROLE_PRIMARY ||
-			role == pb.Replication_ROLE_FENCED {
-			return txn.ErrInvalidArgument.Withf("the primary %q answers; run 'seqkv standby switch', which loses nothing, or "+
-				"stop its stores", before.Replication.Peer.ClusterId)
-		}
-		return nil
-	} else if !errors.Is(err, txn.ErrUnavailable) || ctx.Err() != nil {
-		// A peer that refuses the handshake may well be running. One of another cluster has replaced the primary.
-		if !wire.IsClusterMismatch(err) {
-			return err
-		}
-	}
-	first, err := cluster.FetchState(ctx)
-	if err != nil {
-		return err
-	}
-	wakeup.Sleep(ctx, 2*reportInterval+timing.ResponseTimeout)
-	second, err := cluster.FetchState(ctx)
-	if err == nil && !store.IsPrimary(second) && second.Replication.Renewal != first.Replication.Renewal {
-		return txn.ErrInvalidArgument.Withf("the primary %q answers the standby, although not this command; run "+
-			"'seqkv standby switch' where it reaches both, or stop the stores of the primary", before.Replication.Peer.ClusterId)
-	}
-	return err
-}
-
-func checkCanPromote(state *pb.State) error {
-	if state.Replication.Role == pb.Replication_ROLE_DEPOSED {
-		return txn.ErrInvalidArgument.Withf("cannot promote: %v", store.NewStandbyError(state))
-	} else if state.Restoring {
-		return txn.ErrInvalidArgument.Withf("cannot promote a standby that has not completed its copy")
-	}
-	return nil
-}
-
-// commitPromotion returns txn.ErrFenced if state is outdated.
-func commitPromotion(ctx context.Context, cluster Cluster, state *pb.State) error {
-	if err := checkCanPromote(state); err != nil {
-		return err
-	}
-	state, err := cluster.sendUpdate(ctx, state.Epoch, &pb.ReplicationUpdate{
-		Action: pb.ReplicationUpdate_ACTION_ACQUIRE, Term: state.Replication.Term, Peer: state.Replication.Peer,
-	})
-	if err != nil {
-		return err
-	}
-	// The lost IDs are dated by the other cluster, whose clock may be ahead.
-	now, position := cluster.log.Now(), state.Replication.Position
-	peerTime := now - position.GetClockLead()
-	if state.Replication.Role == pb.Replication_ROLE_FENCED {
-		peerTime = now + position.GetClockLead()
-	}
-	batch := store.NewRestartBatch(state, state.Version, 0, max(now, peerTime, position.GetTime()))
-	batch.Replicated = &pb.ReplicatedChanges{IsPromotion: true}
-	result := make(chan error, 1)
-	cluster.log.Commit(batch, func(err error) { result <- err })
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return txn.AsError(ctx.Err())
 	}
 }

@@ -2,16 +2,13 @@ package standby
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
-	"log/slog"
+	"math"
 	"slices"
-	"sort"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/seqkv/seqkv/internal/bulkload"
 	"github.com/seqkv/seqkv/internal/clustercopy"
@@ -25,61 +22,55 @@ import (
 // repeats one slice. The outcomes come last, beside the feed.
 
 const (
-	// sliceDuration is the time that a slice should take. It is well below what the primary's log holds at peak load.
-	sliceDuration = 30 * time.Second
-	// maxSliceGrowth limits the size of a slice relative to the previous one.
-	maxSliceGrowth = 4
+	// DefaultMinBulkBytes is the size of rows that the log takes in about the time of the phases of a bulk load.
+	DefaultMinBulkBytes = 64 << 20
+	// sliceDuration is the time that a slice should take. It is well below what the primary's log holds at peak load. Each
+	// restart of the copy halves it, down to minSliceDuration.
+	sliceDuration, minSliceDuration = time.Minute, 15 * time.Second
+	// firstSliceFactor gives the size of the first slice from the least size of a bulk load, and maxSliceGrowth limits that of
+	// a further one relative to the previous one.
+	firstSliceFactor, maxSliceGrowth = 64, 4
 	// maxPageBytes is the size after which a batch takes no further row.
 	maxPageBytes = 512 << 10
 )
 
-var errOtherHistory = errors.New("the primary has started another history, so the standby must be a new cluster")
-
 // copyPrimary returns nil once the batch that completes the copy has been sent. It starts again if the changes to the rows
-// that it has are gone.
+// that it has are gone, and keeps those as its fallback if they are all.
 func (f *follower) copyPrimary(ctx context.Context) error {
-	for {
-		err := f.continueCopy(ctx)
-		if !errors.Is(err, txn.ErrHistoryTruncated) || errors.Is(err, errOtherHistory) {
+	for duration := sliceDuration; ; duration = max(duration/2, minSliceDuration) {
+		err := f.continueCopy(ctx, duration)
+		if err == nil || errors.Is(err, errOtherHistory) {
 			return err
-		}
-		slog.Warn("the copy of the primary starts again", "cause", err)
-		batch := f.writer.newBatch()
-		batch.Replicated.Copy = &pb.CopyProgress{MinBulkBytes: batch.Replicated.Copy.MinBulkBytes}
-		if err := f.writer.sendBatch(ctx, batch, nil); err != nil {
+		} else if err = f.beginNewCopy(ctx, err); err != nil {
 			return err
 		}
 	}
 }
 
-func (f *follower) continueCopy(ctx context.Context) error {
+func (f *follower) continueCopy(ctx context.Context, duration time.Duration) error {
 	if load := f.writer.state.BulkLoad; store.IsBulkLoadOpen(load) {
 		if err := f.enterBulkPhase(ctx, f.writer.newBatch(), load, pb.BulkLoad_PHASE_ABANDONED); err != nil {
 			return err
 		}
 	}
-	minBytes := max(f.writer.state.Replication.Copy.MinBulkBytes, 1)
-	for sliceBytes := minBytes; !f.writer.state.Replication.Copy.HasAllRows; {
+	minBytes := cmp.Or(max(f.writer.state.Replication.MinBulkBytes, 0), DefaultMinBulkBytes)
+	helpers := f.local.describe().Addresses
+	for sliceBytes := firstSliceFactor * min(minBytes, DefaultMinBulkBytes) / int64(sliceDuration/duration); !f.writer.state.Replication.Copy.HasAllRows; {
 		start := time.Now()
-		if err := f.copySlice(ctx, sliceBytes, minBytes); err != nil {
+		if err := f.copySlice(ctx, max(sliceBytes, minBytes), minBytes, &helpers); err != nil {
 			return err
 		}
-		growth := min(sliceDuration.Seconds()/time.Since(start).Seconds(), maxSliceGrowth)
+		growth := min(duration.Seconds()/time.Since(start).Seconds(), maxSliceGrowth)
 		sliceBytes = max(int64(float64(sliceBytes)*growth), minBytes)
 	}
 	if err := f.copyOutcomes(ctx); err != nil {
 		return err
 	}
-	// The pages can have outcomes of batches that the standby has not applied.
-	head, err := f.primary.Client.Read(ctx, &pb.ReadRequest{})
-	if err != nil {
-		return err
-	}
-	return f.applyThrough(ctx, max(head.Sequence, f.getPosition().Sequence+1), true)
+	return f.applyThrough(ctx, f.getPosition().Sequence+1, true)
 }
 
 // copySlice copies about sliceBytes of rows, or all that remain if those are less than minBytes.
-func (f *follower) copySlice(ctx context.Context, sliceBytes, minBytes int64) error {
+func (f *follower) copySlice(ctx context.Context, sliceBytes, minBytes int64, helpers *[]string) error {
 	snapshot, err := clustercopy.OpenSnapshot(ctx, f.primary.Client,
 		clustercopy.Options{YieldsToErasure: true, IsForStandby: true})
 	if err != nil {
@@ -89,19 +80,29 @@ func (f *follower) copySlice(ctx context.Context, sliceBytes, minBytes int64) er
 	if err := f.advanceToSnapshot(ctx, snapshot); err != nil {
 		return err
 	}
-	slice, byteCount, isLast := selectSlice(snapshot.NewSource(), f.writer.state.Replication.Copy.RowEnd, sliceBytes)
+	start := f.writer.state.Replication.Copy.RowEnd
+	slice, byteCount := snapshot.SelectSource(start, sliceBytes)
+	isLast := len(slice.End) == 0
 	if isLast && byteCount < minBytes {
-		return f.copyThroughLog(ctx, slice)
+		return f.copyThroughLog(ctx, snapshot, start)
 	}
-	load := &pb.BulkLoad{Number: f.writer.state.BulkLoad.GetNumber() + 1, Start: slice.GetRange().Start, End: slice.End}
-	stager := bulkload.NewStager(f.config.Endpoint, f.local.describe().Addresses, slice, bulkload.Options{Progress: io.Discard})
+	load := &pb.BulkLoad{Number: f.writer.state.BulkLoad.GetNumber() + 1, Start: start, End: slice.End}
 	if err := f.enterBulkPhase(ctx, f.writer.newBatch(), load, pb.BulkLoad_PHASE_RESERVED); err != nil {
 		return err
-	} else if err := stager.SpreadRange(ctx); err != nil {
+	}
+	// All keys are placed once. The shards of a fallback stay where they are.
+	if len(start) == 0 && f.writer.state.Replication.Fallback == nil {
+		all, _ := snapshot.SelectSource(nil, math.MaxInt64)
+		if err := f.newStager(all).SpreadRange(ctx); err != nil {
+			return err
+		}
+	}
+	if err := f.enterBulkPhase(ctx, f.writer.newBatch(), load, pb.BulkLoad_PHASE_STAGING); err != nil {
 		return err
-	} else if err := f.enterBulkPhase(ctx, f.writer.newBatch(), load, pb.BulkLoad_PHASE_STAGING); err != nil {
-		return err
-	} else if err := stager.StageRows(ctx, f.writer.state.BulkLoad, ctx.Err); err != nil {
+	}
+	*helpers = f.shareSlice(ctx, snapshot, slice, *helpers)
+	// This sends only what the helpers have not.
+	if err := f.newStager(slice).StageRows(ctx, f.writer.state.BulkLoad, ctx.Err); err != nil {
 		return err
 	}
 	activation := f.writer.newBatch()
@@ -114,8 +115,7 @@ func (f *follower) copySlice(ctx context.Context, sliceBytes, minBytes int64) er
 func (f *follower) advanceToSnapshot(ctx context.Context, snapshot *clustercopy.Snapshot) error {
 	state := f.writer.state
 	hasEarlierCopy, isFirstSlice := state.Replication.Position != nil, len(state.Replication.Copy.RowEnd) == 0
-	// Each history begins with a restore.
-	if hasEarlierCopy && (max(snapshot.RestoreTime, 1) != max(state.RestoreTime, 1) || snapshot.Version < state.Version) {
+	if hasEarlierCopy && !isSameHistory(state, snapshot.RestoreTime, snapshot.Version) {
 		return txn.ErrHistoryTruncated.Withf("%w", errOtherHistory)
 	}
 	if !isFirstSlice {
@@ -127,6 +127,9 @@ func (f *follower) advanceToSnapshot(ctx context.Context, snapshot *clustercopy.
 		}
 	}
 	batch := f.writer.newBatch()
+	if isFirstSlice {
+		batch.Replicated.Copy.MaxIdTime = snapshot.MaxIDTime
+	}
 	if isFirstSlice && hasEarlierCopy {
 		batch.Restore.Deletions = []*pb.Deletion{{Key: []byte{0}, End: bytes.Repeat([]byte{0xff}, txn.MaxKeyBytes+1)}}
 	}
@@ -136,34 +139,8 @@ func (f *follower) advanceToSnapshot(ctx context.Context, snapshot *clustercopy.
 	return f.writer.sendBatch(ctx, batch, nil)
 }
 
-// selectSlice returns the first cells of source, which may be nil, from the key start on, until they have maxBytes. The
-// slice is nil if there is none. isLast says that no cell follows it.
-func selectSlice(source *bulkload.Source, start []byte, maxBytes int64) (slice *bulkload.Source, byteCount int64, isLast bool) {
-	if source == nil || (len(source.End) > 0 && bytes.Compare(source.End, start) <= 0) {
-		return nil, 0, true
-	}
-	cells := source.Cells
-	first := max(sort.Search(len(cells), func(index int) bool { return bytes.Compare(cells[index].Start, start) > 0 })-1, 0)
-	end := first
-	for ; end < len(cells) && byteCount < maxBytes; end++ {
-		byteCount += cells[end].ByteCount
-	}
-	slice = &bulkload.Source{Cells: slices.Clone(cells[first:end]), End: source.End}
-	if end < len(cells) {
-		slice.End = cells[end].Start
-	}
-	if bytes.Compare(slice.Cells[0].Start, start) < 0 {
-		slice.Cells[0].Start = start
-	}
-	slice.ReadCells = func(ctx context.Context, firstCell, endCell int, emit func(*pb.Row) error) error {
-		return source.ReadCells(ctx, first+firstCell, first+endCell, func(row *pb.Row) error {
-			if bytes.Compare(row.Key, start) < 0 {
-				return nil
-			}
-			return emit(row)
-		})
-	}
-	return slice, byteCount, end == len(cells)
+func (f *follower) newStager(source *bulkload.Source) *bulkload.Stager {
+	return bulkload.NewStager(f.config.Endpoint, f.local.describe().Addresses, source, bulkload.Options{Progress: io.Discard})
 }
 
 // enterBulkPhase commits batch as the step in which load enters phase.
@@ -176,61 +153,20 @@ func (f *follower) enterBulkPhase(ctx context.Context, batch *pb.Batch, load *pb
 	return f.writer.waitForBatches(ctx)
 }
 
-// copyThroughLog writes the last slice, which may be nil, as batches.
-func (f *follower) copyThroughLog(ctx context.Context, slice *bulkload.Source) error {
+// copyThroughLog writes the rows of snapshot from start on as batches.
+func (f *follower) copyThroughLog(ctx context.Context, snapshot *clustercopy.Snapshot, start []byte) error {
 	batch := f.writer.newBatch()
-	if slice != nil {
-		err := slice.ReadCells(ctx, 0, len(slice.Cells), func(row *pb.Row) error {
-			if batch.Restore.PackedRows = store.AppendPackedRow(batch.Restore.PackedRows, row); len(batch.Restore.PackedRows) < maxPageBytes {
-				return nil
-			}
-			batch.Replicated.Copy.RowEnd = slices.Concat(row.Key, []byte{0})
-			err := f.writer.sendBatch(ctx, batch, nil)
-			batch = f.writer.newBatch()
-			return err
-		})
-		if err != nil {
-			return err
+	if err := snapshot.ReadRange(ctx, txn.Range{Start: start}, func(row *pb.Row) error {
+		if batch.Restore.PackedRows = store.AppendPackedRow(batch.Restore.PackedRows, row); len(batch.Restore.PackedRows) < maxPageBytes {
+			return nil
 		}
+		batch.Replicated.Copy.RowEnd = slices.Concat(row.Key, []byte{0})
+		err := f.writer.sendBatch(ctx, batch, nil)
+		batch = f.writer.newBatch()
+		return err
+	}); err != nil {
+		return err
 	}
 	batch.Replicated.Copy.HasAllRows = true
 	return f.writer.sendBatch(ctx, batch, nil)
-}
-
-// copyOutcomes writes the outcomes that the primary has, and meanwhile its batches. An outcome never changes, so their
-// order does not matter.
-func (f *follower) copyOutcomes(ctx context.Context) error {
-	var writerMutex sync.Mutex
-	request := &pb.PageRequest{HasOutcomes: true, Start: f.writer.state.Replication.Copy.OutcomeEnd}
-	position := f.getPosition()
-	group, groupContext := errgroup.WithContext(ctx)
-	feedContext, stopFeed := context.WithCancel(groupContext)
-	group.Go(func() error {
-		err := f.followChanges(feedContext, position, func(changes *pb.ChangeBatch) error {
-			writerMutex.Lock()
-			defer writerMutex.Unlock()
-			return f.applyChanges(groupContext, changes, false)
-		})
-		if feedContext.Err() != nil && txn.AsError(err).Code == txn.CodeCanceled {
-			return nil
-		}
-		return err
-	})
-	group.Go(func() error {
-		err := f.primary.Client.ReadPages(groupContext, request, func(page *pb.Dump) error {
-			writerMutex.Lock()
-			defer writerMutex.Unlock()
-			batch := f.writer.newBatch()
-			if batch.Restore.Outcomes = page.Outcomes; len(page.ResumeKey) > 0 {
-				batch.Replicated.Copy.OutcomeEnd = page.ResumeKey
-			}
-			for _, record := range page.Outcomes {
-				batch.MaxIdTime = max(batch.MaxIdTime, txn.Record(record).ID().Time())
-			}
-			return f.writer.sendBatch(groupContext, batch, nil)
-		})
-		stopFeed()
-		return err
-	})
-	return group.Wait()
 }

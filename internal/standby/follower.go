@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,16 +37,28 @@ type follower struct {
 	writer  *writer
 	// minRoundTrip is the shortest of the reports, in microseconds, or zero.
 	minRoundTrip atomic.Int64
+	// inherited is store.ListUnfenced of the primary at the last report.
+	inherited     atomic.Pointer[[]*pb.Succession]
+	archiveOutage *outage
 }
 
-func newFollower(config Config, local Cluster, primary *Connection, state *pb.State) *follower {
-	return &follower{config: config, local: local, primary: primary, initial: state, writer: newWriter(local.log, state)}
+func newFollower(a *Agent, primary *Connection, state *pb.State) *follower {
+	f := &follower{
+		config: a.config, local: a.local, primary: primary, initial: state, writer: newWriter(a.local.log, state),
+		archiveOutage: &a.archiveOutage,
+	}
+	f.inherited.Store(&state.Replication.Inherited)
+	return f
 }
 
 // run returns the reason why the follower has ended. It records one that needs an operator in both clusters.
 func (f *follower) run(parent context.Context, partitionCount int) error {
 	ctx, cancel := context.WithCancelCause(parent)
 	f.writer.fail = cancel
+	// The consumers of the primary continue here after a switch, however far behind they are.
+	if backend, hasRetention := f.local.log.(interface{ BeginFeed() (end func()) }); hasRetention {
+		defer backend.BeginFeed()()
+	}
 	// The first report verifies that the primary still has this standby.
 	if _, err := f.sendReport(ctx, f.initial.Replication.Failure); err != nil {
 		cancel(err)
@@ -57,6 +70,7 @@ func (f *follower) run(parent context.Context, partitionCount int) error {
 	}
 	cancel(f.applyHistory(ctx))
 	tasks.Wait()
+	<-f.writer.submitted
 	err := context.Cause(ctx)
 	if errors.Is(err, txn.ErrHistoryTruncated) || errors.Is(err, txn.ErrIncompatible) ||
 		errors.Is(err, txn.ErrPermissionDenied) || errors.Is(err, txn.ErrInvalidArgument) {
@@ -73,12 +87,18 @@ func (f *follower) applyHistory(ctx context.Context) error {
 	} else if state.Version != state.Replication.Position.GetVersion() {
 		return txn.ErrHistoryTruncated.Withf("a forced recovery has moved the standby from version %d to %d",
 			state.Replication.Position.GetVersion(), state.Version)
-	} else if state.Replication.Copy != nil {
-		if err := f.copyPrimary(ctx); err != nil {
+	}
+	for {
+		if f.writer.state.Replication.Copy != nil {
+			if err := f.copyPrimary(ctx); err != nil {
+				return err
+			}
+		}
+		err := f.followChanges(ctx, f.getPosition(), func(changes *pb.ChangeBatch) error { return f.applyChanges(ctx, changes, false) })
+		if err = f.beginNewCopy(ctx, err); err != nil {
 			return err
 		}
 	}
-	return f.followChanges(ctx, f.getPosition(), func(changes *pb.ChangeBatch) error { return f.applyChanges(ctx, changes, false) })
 }
 
 // followChanges emits the batches of the primary after position until ctx ends or emit fails. It takes those that the
@@ -93,12 +113,11 @@ func (f *follower) followChanges(ctx context.Context, position *pb.ReplicationPo
 		return emitErr
 	}
 	for {
-		err := f.primary.Client.FollowChanges(ctx, last.Sequence, advance)
+		err := f.primary.Client.FollowStripes(ctx, last.Sequence, advance)
 		if emitErr != nil || !errors.Is(err, txn.ErrHistoryTruncated) {
 			return err
 		} else if f.config.PrimaryArchive == nil {
-			return txn.ErrHistoryTruncated.Withf("%v; give the stores of the standby --primary-archive, or run "+
-				"'seqkv standby start --copy-again'", err)
+			return err
 		}
 		before := last
 		archiveErr := archive.ReadLog(ctx, f.config.PrimaryArchive, f.initial.Replication.Peer.ClusterId, last, advance)
@@ -189,10 +208,13 @@ func (f *follower) reportProgress(ctx context.Context) error {
 		} else if err != nil {
 			continue
 		}
+		if err := copyRecordings(ctx, f.local, primary); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot copy the ranges whose previous values are recorded", "error", err)
+		}
 		current := f.writer.getCommitted()
 		appliedSequence := current.replication.Position.GetSequence()
 		if primary.Replication.Role == pb.Replication_ROLE_FENCED && appliedSequence == primary.Sequence {
-			if _, err := takeOver(ctx, f.local, f.primary.describe(), primary); err == nil {
+			if _, err := takeOver(ctx, f.local, f.primary.Cluster, primary); err == nil {
 				return nil
 			}
 		}
@@ -216,6 +238,7 @@ func (f *follower) sendReport(ctx context.Context, failure string) (*pb.State, e
 		IsStandbyCopying: committed.replication.Copy != nil, Failure: failure,
 	})
 	if roundTrip := time.Since(start).Microseconds(); err == nil {
+		f.inherited.Store(new(store.ListUnfenced(state.Replication)))
 		f.minRoundTrip.Store(min(roundTrip, cmp.Or(f.minRoundTrip.Load(), roundTrip)))
 	} else if errors.Is(err, txn.ErrFenced) {
 		return nil, txn.ErrIncompatible.Withf("the primary no longer has this standby: %v", err)
@@ -226,6 +249,7 @@ func (f *follower) sendReport(ctx context.Context, failure string) (*pb.State, e
 func (f *follower) renewTenure(ctx context.Context, failure string) error {
 	_, err := f.local.sendUpdate(ctx, f.initial.Epoch, &pb.ReplicationUpdate{
 		Action: pb.ReplicationUpdate_ACTION_RENEW, Term: f.initial.Replication.Term, Peer: f.primary.describe(), Failure: failure,
+		Inherited: *f.inherited.Load(),
 	})
 	return err
 }

@@ -7,10 +7,11 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // ListLostCommits emits the transactions with changes that deposed has and its successor lacks, in version order. An event
-// is valid until emit returns.
+// is valid until emit returns. If the log lacks the earliest ones, it emits the rest and returns txn.ErrHistoryTruncated.
 func ListLostCommits(ctx context.Context, deposed *Connection, emit func(*txn.Event) error) error {
 	state, err := deposed.FetchState(ctx)
 	if err != nil {
@@ -23,12 +24,30 @@ func ListLostCommits(ctx context.Context, deposed *Connection, emit func(*txn.Ev
 	if state.Version <= succession.Version {
 		return nil
 	}
+	successor := &successorLookup{deposed: deposed, state: state}
+	defer successor.close()
+	afterSequence, firstVersion, err := findRetainedLog(ctx, deposed, state)
+	if err != nil {
+		return err
+	}
+	var truncation error
+	if firstVersion > succession.Version+1 {
+		truncation = txn.ErrHistoryTruncated.Withf("the output lacks versions %d to %d, which the log no longer has; "+
+			"run 'seqkv history --from' on the archive for those", succession.Version+1, firstVersion-1)
+	}
+	if afterSequence == state.Sequence {
+		return truncation
+	}
 	var event txn.Event
-	err = deposed.Client.FollowChanges(ctx, succession.PredecessorSequence, func(changes *pb.ChangeBatch) error {
+	err = deposed.Client.FollowStripes(ctx, afterSequence, func(changes *pb.ChangeBatch) error {
+		isRepeated, err := successor.findRepeatedCommits(ctx, changes.Outcomes)
+		if err != nil {
+			return err
+		}
 		for _, encoded := range changes.Events {
 			if err := event.Decode(encoded); err != nil {
 				return err
-			} else if event.Version <= succession.Version {
+			} else if event.Version <= succession.Version || isRepeated[event.ID] {
 				continue
 			} else if err := emit(&event); err != nil {
 				return err
@@ -40,7 +59,66 @@ func ListLostCommits(ctx context.Context, deposed *Connection, emit func(*txn.Ev
 		return nil
 	})
 	if errors.Is(err, errLastBatch) {
-		return nil
+		return truncation
 	}
 	return fmt.Errorf("cannot read all commits from version %d to %d: %w", succession.Version+1, state.Version, err)
+}
+
+// findRetainedLog returns the lowest sequence from the succession on after which deposed can read its log, and the first
+// version after that. If it has no such batch, the results are state.Sequence and state.Version+1.
+func findRetainedLog(ctx context.Context, deposed *Connection, state *pb.State) (afterSequence, firstVersion uint64, _ error) {
+	afterSequence, firstVersion = state.Sequence, state.Version+1
+	// A binary search that first probes its lower bound, which is usually retained.
+	low := state.Replication.Succession.PredecessorSequence
+	for probe := low; low < afterSequence; probe = low + (afterSequence-low)/2 {
+		err := deposed.Client.FollowChanges(ctx, probe, func(changes *pb.ChangeBatch) error {
+			afterSequence, firstVersion = probe, changes.FirstVersion
+			return errLastBatch
+		})
+		if errors.Is(err, txn.ErrHistoryTruncated) {
+			low = probe + 1
+		} else if !errors.Is(err, errLastBatch) {
+			return 0, 0, fmt.Errorf("cannot read batch %d: %w", probe+1, err)
+		}
+	}
+	return afterSequence, firstVersion, nil
+}
+
+// successorLookup asks the successor of a deposed cluster for outcomes. It connects at the first need.
+type successorLookup struct {
+	deposed, successor *Connection
+	state              *pb.State
+}
+
+// findRepeatedCommits returns the IDs of outcomes that the successor has committed too. A resend can do that to an ID which
+// the promotion has not made expired: one that is dated ahead, or that a primary has decided while it was cut off.
+func (l *successorLookup) findRepeatedCommits(ctx context.Context, outcomes [][]byte) (isRepeated map[txn.ID]bool, err error) {
+	var ids [][]byte
+	for _, record := range outcomes {
+		if id := txn.Record(record).ID(); id.Time() >= l.state.Replication.Succession.RestoreTime {
+			ids = append(ids, id[:])
+		}
+	}
+	if len(ids) == 0 {
+		return nil, nil
+	} else if l.successor == nil {
+		if l.successor, err = l.deposed.ConnectToPeer(ctx, l.state); err != nil {
+			return nil, err
+		}
+	}
+	result := l.successor.log.Read(ctx, []*pb.ReadRequest{{OutcomeIds: ids}})[0]
+	isRepeated = map[txn.ID]bool{}
+	for _, record := range result.Outcomes {
+		if len(record) > 0 {
+			version, _, _ := txn.Record(record).Split()
+			isRepeated[txn.Record(record).ID()] = version != 0
+		}
+	}
+	return isRepeated, wire.DecodeError(result.Error)
+}
+
+func (l *successorLookup) close() {
+	if l.successor != nil {
+		l.successor.Client.Close()
+	}
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/seqkv/seqkv/internal/metrics"
 )
 
-// The metrics appear once the cluster of the process has had a peer.
 var (
+	// reportingAgent is nil until the cluster of the process has had a peer.
 	reportingAgent atomic.Pointer[Agent]
 
 	getDelayHistogram = sync.OnceValue(func() prometheus.Histogram {
@@ -20,20 +20,19 @@ var (
 			Help: "Time from the decision of a batch on the primary until the standby has committed it.",
 		})
 	})
-	registerLagGauge = sync.OnceFunc(func() {
-		metrics.Factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "seqkv_standby_lag_seconds",
-			Help: "Age of the last batch that the standby is known to have. Infinite while it copies, and 0 without one.",
-		}, func() float64 { return reportingAgent.Load().measureLagSeconds() })
-	})
+	_ = metrics.Factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "seqkv_standby_lag_seconds",
+		Help: "Age of the last batch that the standby is known to have. Infinite while it copies, and 0 without one.",
+	}, measureLagSeconds)
 )
 
-func publishMetrics(a *Agent) {
-	reportingAgent.Store(a)
-	registerLagGauge()
-}
+func publishMetrics(a *Agent) { reportingAgent.Store(a) }
 
-func (a *Agent) measureLagSeconds() float64 {
+func measureLagSeconds() float64 {
+	a := reportingAgent.Load()
+	if a == nil {
+		return 0
+	}
 	switch status := NewStatus(a.view.Load().State, a.config.Log.Now()); {
 	case status.LagSeconds != nil:
 		return *status.LagSeconds

@@ -31,6 +31,10 @@ type Status struct {
 	Failure        string   `json:"failure,omitempty"`
 	PeerClusterID  string   `json:"peer_cluster_id,omitempty"`
 	PeerStores     []string `json:"peer_stores,omitempty"`
+	// CanPromote is set on a standby that has all rows or a fallback, and on a fenced primary.
+	CanPromote bool `json:"can_promote"`
+	// FallbackVersion is the version to which a promotion returns while the standby copies again.
+	FallbackVersion *uint64 `json:"fallback_version,omitempty"`
 	// UnfencedClusterID is the former primary that has not heard of its promoted successor, and may still take commits.
 	UnfencedClusterID string `json:"unfenced_cluster_id,omitempty"`
 }
@@ -42,9 +46,13 @@ func NewStatus(state *pb.State, now int64) Status {
 		Role: strings.ToLower(strings.TrimPrefix(replication.GetRole().String(), "ROLE_")), Term: replication.GetTerm(),
 		Version: state.GetVersion(), AppliedVersion: replication.GetPosition().GetVersion(), Failure: replication.GetFailure(),
 		PeerClusterID: replication.GetPeer().GetClusterId(), PeerStores: replication.GetPeer().GetAddresses(),
+		CanPromote: state != nil && store.CanPromote(state),
 	}
-	if succession := replication.GetSuccession(); succession.GetIsPromotion() && replication.Role != pb.Replication_ROLE_DEPOSED {
-		status.UnfencedClusterID = succession.Predecessor.GetClusterId()
+	if unfenced := store.ListUnfenced(replication); len(unfenced) > 0 {
+		status.UnfencedClusterID = unfenced[0].Predecessor.GetClusterId()
+	}
+	if fallback := replication.GetFallback(); fallback != nil {
+		status.FallbackVersion = new(fallback.Position.GetVersion())
 	}
 	isCopying := replication.GetCopy() != nil || replication.GetIsStandbyCopying()
 	lag, isKnown := store.GetStandbyLag(replication, now)

@@ -30,6 +30,8 @@ type writer struct {
 	// fail ends the follower.
 	fail       func(error)
 	refusalLog rate.Sometimes
+	// submitted is closed once the log has been given every batch sent so far.
+	submitted chan struct{}
 
 	mutex     sync.Mutex
 	committed commitPoint
@@ -44,10 +46,12 @@ type commitPoint struct {
 }
 
 func newWriter(log store.Log, state *pb.State) *writer {
+	submitted := make(chan struct{})
+	close(submitted)
 	return &writer{
 		log: log, state: state.CloneVT(), window: semaphore.NewWeighted(windowBytes), queueEnds: map[uint32]*pb.Span{},
 		committed:  commitPoint{sequence: state.Sequence, replication: state.Replication},
-		refusalLog: rate.Sometimes{Interval: timing.LogInterval},
+		refusalLog: rate.Sometimes{Interval: timing.LogInterval}, submitted: submitted,
 	}
 }
 
@@ -86,7 +90,7 @@ func (w *writer) sendBatch(ctx context.Context, batch *pb.Batch, onCommit func()
 		return err
 	}
 	point := commitPoint{sequence: batch.Sequence, replication: w.state.Replication}
-	w.log.Commit(batch, func(err error) {
+	w.submitBatch(batch, func(err error) {
 		if err != nil {
 			// The window stays taken, so that waitForBatches cannot succeed.
 			w.fail(err)
@@ -103,6 +107,24 @@ func (w *writer) sendBatch(ctx context.Context, batch *pb.Batch, onCommit func()
 		w.window.Release(cost)
 	})
 	return nil
+}
+
+// submitBatch passes batch to the log after its predecessors. It compresses the events in the background, and the window
+// limits those goroutines. A batch without events may alias a page of the copy, so the log has encoded it on return.
+func (w *writer) submitBatch(batch *pb.Batch, done func(error)) {
+	if len(batch.Replicated.Events) == 0 {
+		<-w.submitted
+		w.log.Commit(batch, done)
+		return
+	}
+	previous, submitted := w.submitted, make(chan struct{})
+	w.submitted = submitted
+	go func() {
+		defer close(submitted)
+		store.CompressEvents(batch.Replicated)
+		<-previous
+		w.log.Commit(batch, done)
+	}()
 }
 
 // waitForBatches returns nil once every batch is committed.

@@ -65,3 +65,23 @@ func TestWriterWaitsForSpaceAndSkipsQueuedEntries(t *testing.T) {
 		require.EqualValues(t, 3, w.getCommitted().sequence)
 	})
 }
+
+func TestWriterCommitsBatchesInOrderWhileItCompressesThem(t *testing.T) {
+	const batchCount = 300
+	state := &pb.State{Replication: &pb.Replication{Role: pb.Replication_ROLE_STANDBY}}
+	w := newWriter(&queuedLog{state: state}, state)
+	ctx, cancel := context.WithCancelCause(t.Context())
+	defer cancel(nil)
+	w.fail = cancel
+	for index := range batchCount {
+		batch := w.newBatch()
+		if valueBytes := []int{txn.MaxValueBytes, 1, 0}[index%3]; valueBytes > 0 {
+			batch.LastVersion++
+			change := txn.Change{Kind: txn.MutationPut, Key: []byte("key"), Value: make([]byte, valueBytes)}
+			batch.Replicated.Events = packRecords([][]byte{txn.AppendEvent(nil, &txn.Event{Version: batch.LastVersion, Changes: []txn.Change{change}})})
+		}
+		require.NoError(t, w.sendBatch(ctx, batch, nil))
+	}
+	require.NoError(t, w.waitForBatches(ctx))
+	require.EqualValues(t, batchCount, state.Sequence)
+}

@@ -71,11 +71,17 @@ type Changes struct {
 	Writes   []Write
 	Outcomes []txn.Record
 
-	decoder     txn.Decoder
-	transaction txn.Transaction
-	event       txn.Event
-	buffer      []byte
-	addExpiries AddExpiries
+	// labels are in version order.
+	labels []commitLabel
+	// replicatedPrevious is Batch.PreviousValues for a batch of a standby.
+	replicatedPrevious []byte
+	// decompressedBytes is the size of the buffer that the writes of a batch of a standby alias.
+	decompressedBytes int
+	decoder           txn.Decoder
+	transaction       txn.Transaction
+	event             txn.Event
+	buffer            []byte
+	addExpiries       AddExpiries
 }
 
 // Expand replaces the content of c with the effect of batch, reusing its memory. entries are the
@@ -83,6 +89,7 @@ type Changes struct {
 // entry may omit mutations other than adds; this lets a shard expand its own part.
 func (c *Changes) Expand(batch *pb.Batch, entries []txn.Entry) error {
 	c.Batch, c.Writes, c.Outcomes, c.buffer = batch, c.Writes[:0], c.Outcomes[:0], c.buffer[:0]
+	c.labels, c.replicatedPrevious, c.decompressedBytes = c.labels[:0], c.replicatedPrevious[:0], 0
 	c.decoder.Reset()
 	if batch.Restore != nil {
 		for _, deletion := range batch.Restore.Deletions {
@@ -144,7 +151,7 @@ func (c *Changes) Expand(batch *pb.Batch, entries []txn.Entry) error {
 // GetMemoryBytes returns the memory that c.Writes take in addition to their entries. Keys are prefix-compressed in an
 // entry, so this can be hundreds of times the size of the entries.
 func (c *Changes) GetMemoryBytes() int {
-	byteCount := len(c.Writes) * int(unsafe.Sizeof(Write{})+unsafe.Sizeof(txn.Mutation{}))
+	byteCount := c.decompressedBytes + len(c.Writes)*int(unsafe.Sizeof(Write{})+unsafe.Sizeof(txn.Mutation{}))
 	for index := range c.Writes {
 		write := &c.Writes[index]
 		byteCount += len(write.Key)
@@ -179,6 +186,7 @@ func (c *Changes) appendWrites(entry txn.Entry, version uint64, detail, scriptWr
 	if err := c.decoder.DecodeWrites(entry, t); err != nil {
 		return err
 	}
+	c.addLabel(version, entry.GetLabel())
 	addResults := txn.NewAddResultReader(detail)
 	for index := range t.Mutations {
 		mutation := &t.Mutations[index]

@@ -44,7 +44,13 @@ func UnpackVersion(packedVersion uint64) uint64 { return packedVersion &^ expiry
 // AppendPackedSummary is txn.AppendValueSummary for a packed value. It keeps the deadline.
 func AppendPackedSummary(buffer []byte, packedVersion uint64, packedValue []byte) []byte {
 	_, value, _ := UnpackValue(packedVersion, packedValue)
-	return txn.AppendValueSummary(append(buffer, packedValue[:len(packedValue)-len(value)]...), value)
+	return txn.AppendValueSummary(append(buffer, OmitValue(packedVersion, packedValue)...), value)
+}
+
+// OmitValue returns the packed form of an empty value with the deadline of packedValue, which it aliases.
+func OmitValue(packedVersion uint64, packedValue []byte) []byte {
+	_, value, _ := UnpackValue(packedVersion, packedValue)
+	return packedValue[:len(packedValue)-len(value)]
 }
 
 // AppendExpiryEntry appends the entry of key in the expiry index. Entries sort by deadline. An empty

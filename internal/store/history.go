@@ -43,12 +43,21 @@ func (c *Changes) ListEvents() iter.Seq[*txn.Event] {
 	return func(yield func(*txn.Event) bool) {
 		commitTime := GetCommitTime(c.Batch)
 		event := &txn.Event{CommitTime: commitTime, ExpiryClockLag: commitTime - c.Batch.Time}
-		outcomes := c.Outcomes
+		outcomes, labels := c.Outcomes, c.labels
+		encodedPrevious := c.Batch.PreviousValues
+		if c.Batch.Replicated != nil {
+			encodedPrevious = c.replicatedPrevious
+		}
+		previous := decodePreviousValues(encodedPrevious)
 		for writes := c.Writes; len(writes) > 0; {
 			event.Version, event.Changes = writes[0].Version, event.Changes[:0]
 			for ; len(writes) > 0 && writes[0].Version == event.Version; writes = writes[1:] {
 				event.Changes = append(event.Changes, writes[0].convertToChange())
+				if previous != nil {
+					event.Changes[len(event.Changes)-1].Previous = previous.applyWrite(&writes[0])
+				}
 			}
+			event.Label, labels = findLabel(labels, event.Version)
 			if event.ID, outcomes = findCommitID(outcomes, event.Version); !yield(event) {
 				return
 			}
@@ -61,6 +70,28 @@ func (w *Write) convertToChange() txn.Change {
 		return txn.Change{Kind: w.Kind, Key: w.Key, End: w.Value}
 	}
 	return txn.Change{Kind: w.Kind, Key: w.Key, Value: w.Value, ExpireTime: w.ExpireTime}
+}
+
+// commitLabel is the label of the commit with version.
+type commitLabel struct {
+	version uint64
+	text    []byte
+}
+
+func (c *Changes) addLabel(version uint64, text []byte) {
+	if len(text) > 0 {
+		c.labels = append(c.labels, commitLabel{version: version, text: text})
+	}
+}
+
+// findLabel returns the label of the commit with version, and the labels after that version.
+func findLabel(labels []commitLabel, version uint64) (text string, _ []commitLabel) {
+	for ; len(labels) > 0 && labels[0].version <= version; labels = labels[1:] {
+		if labels[0].version == version {
+			text = string(labels[0].text)
+		}
+	}
+	return text, labels
 }
 
 // findCommitID returns the ID of the commit with version, or zero, and the outcomes after that version.
@@ -78,6 +109,10 @@ func findCommitID(outcomes []txn.Record, version uint64) (txn.ID, []txn.Record) 
 
 // NewRestoredError returns the error for a feed whose position precedes batch, which belongs to a restore.
 func NewRestoredError(batch *pb.Batch) error {
+	if batch.Replicated != nil && !batch.Restore.GetLast() {
+		// No feed can continue after batch.LastVersion, so the message must not name it.
+		return txn.ErrHistoryTruncated.Withf("the cluster copied its primary as a standby, and lacks the changes during that copy")
+	}
 	return txn.ErrHistoryTruncated.Withf("the cluster was restored at version %d and has no earlier changes",
 		batch.LastVersion)
 }

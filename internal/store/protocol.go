@@ -91,6 +91,8 @@ const (
 	// committed. TypeCommitted is a committed CommitPosition. Neither is answered, and both need protocol version 6.
 	TypeHold
 	TypeCommitted
+	// TypeStripe is a pb.StripeRequest, answered with a compressed stream of pb.ChangeBatch.
+	TypeStripe
 )
 
 // ErrNotJoined is the cause of a NewNotJoinedError of this process.

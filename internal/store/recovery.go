@@ -32,3 +32,10 @@ func IsDiscarded(recovery *pb.Recovery, sequence, version uint64) bool {
 	}
 	return recovery != nil && (version > recovery.Version || IsDiscarded(recovery.Previous, sequence, version))
 }
+
+// IsDiscardedEpoch reports whether recovery, which may be nil, or an earlier one has continued a log that lacked the
+// batch of epoch that ended at version. A deposed leader's log can have other batches with the same sequence and version.
+func IsDiscardedEpoch(recovery *pb.Recovery, epoch, version uint64) bool {
+	return recovery != nil && version < recovery.BaseVersion &&
+		((recovery.LogEpoch != 0 && epoch > recovery.LogEpoch) || IsDiscardedEpoch(recovery.Previous, epoch, version))
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // A batch with Replicated is one batch of the primary, or a part of it that ends between two transactions. Its spans
@@ -16,9 +17,11 @@ func isExpectedKind(state *pb.State, batch *pb.Batch) bool {
 	role := state.Replication.GetRole()
 	switch {
 	case batch.Replicated.GetIsPromotion():
-		return !state.Restoring && (role == pb.Replication_ROLE_STANDBY || role == pb.Replication_ROLE_FENCED)
+		return CanPromote(state) && batch.Replicated.FallbackSequence == state.Replication.Fallback.GetSequence()
 	case batch.Replicated != nil && role != pb.Replication_ROLE_STANDBY:
 		return false
+	case batch.Replicated.GetBeginsNewCopy():
+		return HasPromotableRows(state) && state.Sequence > 0 && batch.Replicated.Copy != nil && batch.Restore != nil && !batch.Restore.Last
 	default:
 		return (batch.Restore != nil) == state.Restoring
 	}
@@ -26,37 +29,55 @@ func isExpectedKind(state *pb.State, batch *pb.Batch) bool {
 
 // applyReplicated advances state.Replication past batch. It must precede the other changes of state.
 func applyReplicated(state *pb.State, batch *pb.Batch) {
-	current, replicated := state.Replication, batch.Replicated
-	if !replicated.IsPromotion {
-		next := current.CloneVT()
-		next.Position, next.Copy, next.Failure = replicated.Position.CloneVT(), replicated.Copy.CloneVT(), ""
-		state.Replication = next
+	replicated := batch.Replicated
+	if replicated.IsPromotion {
+		applyPromotion(state, batch)
 		return
 	}
-	succession := &pb.Succession{
-		Predecessor: current.Peer, Version: state.Version, PredecessorSequence: current.Position.GetSequence(),
-		SuccessorSequence: state.Sequence, IsPromotion: true,
+	next := state.Replication.CloneVT()
+	if replicated.BeginsNewCopy {
+		next.Fallback = newFallback(state)
+	} else if replicated.Copy == nil || isCopyPromotable(replicated.Copy, replicated.Position) {
+		next.Fallback = nil
 	}
-	term := current.Term + 1
-	if current.Role == pb.Replication_ROLE_FENCED {
-		// The peer may have taken over, in the next term.
-		term, succession.PredecessorSequence = term+1, current.StandbySequence
+	next.Position, next.Copy, next.Failure = replicated.Position.CloneVT(), replicated.Copy.CloneVT(), ""
+	state.Replication = next
+}
+
+// maxCompressedEventBytes limits the events that CompressEvents compresses, and so what a batch can make a reader allocate.
+const maxCompressedEventBytes = 8 << 20
+
+// CompressEvents compresses replicated.Events if that saves enough. A standby's log is otherwise twice its primary's.
+func CompressEvents(replicated *pb.ReplicatedChanges) {
+	if len(replicated.Events) > maxCompressedEventBytes {
+		return
+	} else if block, isSmaller := wire.AppendCompressed(nil, replicated.Events); isSmaller {
+		replicated.Events, replicated.HasCompressedEvents = block, true
 	}
-	state.Replication = &pb.Replication{
-		LineageId: current.LineageId, Term: term, Succession: succession,
-		Promotion: &pb.Promotion{LastVersion: state.Version, BaseVersion: batch.LastVersion},
+}
+
+// decompressEvents returns replicated.Events as they were before CompressEvents. replicated may be nil.
+func decompressEvents(replicated *pb.ReplicatedChanges) ([]byte, error) {
+	if !replicated.GetHasCompressedEvents() {
+		return replicated.GetEvents(), nil
 	}
-	// Views follow the updates.
-	state.UpdateCount++
+	return wire.AppendDecompressed(nil, replicated.Events, maxCompressedEventBytes)
 }
 
 // appendReplicated appends the writes and outcomes of c.Batch.Replicated.
 func (c *Changes) appendReplicated() error {
 	replicated := c.Batch.Replicated
-	for events := txn.NewReader(replicated.GetEvents()); events.Len() > 0; {
+	packed, err := decompressEvents(replicated)
+	if err != nil {
+		return err
+	} else if replicated.GetHasCompressedEvents() {
+		c.decompressedBytes = len(packed)
+	}
+	for events := txn.NewReader(packed); events.Len() > 0; {
 		if err := c.event.Decode(events.ReadBytes()); err != nil {
 			return err
 		}
+		c.addLabel(c.event.Version, []byte(c.event.Label))
 		for index := range c.event.Changes {
 			change := &c.event.Changes[index]
 			write := Write{
@@ -64,6 +85,9 @@ func (c *Changes) appendReplicated() error {
 			}
 			if change.Kind == txn.MutationDeleteRange {
 				write.Value = change.End
+			}
+			if change.Previous != nil {
+				c.replicatedPrevious = AppendPreviousValue(c.replicatedPrevious, change.Key, change.Previous)
 			}
 			c.Writes = append(c.Writes, write)
 		}
@@ -87,9 +111,13 @@ func validateReplicated(batch *pb.Batch) error {
 	if len(batch.Results) != entryCount {
 		return fmt.Errorf("it has %d results for %d entries", len(batch.Results), entryCount)
 	}
+	packed, err := decompressEvents(batch.Replicated)
+	if err != nil {
+		return err
+	}
 	var event txn.Event
 	lastVersion := batch.FirstVersion - 1
-	for events := txn.NewReader(batch.Replicated.Events); events.Len() > 0; lastVersion = event.Version {
+	for events := txn.NewReader(packed); events.Len() > 0; lastVersion = event.Version {
 		if err := event.Decode(events.ReadBytes()); err != nil {
 			return err
 		} else if event.Version <= lastVersion || event.Version > batch.LastVersion {

@@ -17,7 +17,9 @@ import (
 const (
 	MaxPeerAddresses = 16
 	MaxFailureBytes  = 512
-	maxPeerBytes     = 8 << 10
+	// maxUnfenced former primaries are remembered, the last ones first.
+	maxUnfenced  = 4
+	maxPeerBytes = (maxUnfenced + 1) * 8 << 10
 )
 
 // IsPrimary reports whether the cluster with state, which may be nil, takes commits.
@@ -28,10 +30,11 @@ func IsPrimary(state *pb.State) bool {
 // GetRoleGeneration returns a number that grows whenever the cluster with state becomes the primary or stops being it.
 // It is even while the cluster is the primary, and zero until its first change of role.
 func GetRoleGeneration(state *pb.State) uint64 {
+	generation := 2 * (state.GetReplication().GetTerm() + state.GetReplication().GetCancelCount())
 	if IsPrimary(state) {
-		return 2 * state.GetReplication().GetTerm()
+		return generation
 	}
-	return 2*state.Replication.Term + 1
+	return generation + 1
 }
 
 // NewStandbyError returns the txn.ErrStandby of the cluster with state, which may predate its change of role.
@@ -61,8 +64,8 @@ func FindPeerSequence(state *pb.State) (sequence uint64, isFound bool) {
 	}
 }
 
-// checkNoPeer returns an error unless the cluster with state is a primary without a standby.
-func checkNoPeer(state *pb.State, operation string) error {
+// CheckNoPeer returns an error unless the cluster with state is a primary without a standby.
+func CheckNoPeer(state *pb.State, operation string) error {
 	if !IsPrimary(state) {
 		return txn.ErrIncompatible.Withf("%s is refused: %v", operation, NewStandbyError(state))
 	} else if peer := state.Replication.GetPeer(); peer != nil {
@@ -97,6 +100,7 @@ func applyReplicationUpdate(state *pb.State, update *pb.Update) error {
 			"version %d, restoring=%t and the peer %q", request.Action, request.Term, request.Peer.ClusterId, change.next.Role,
 			change.next.Term, state.Epoch, state.Version, state.Restoring, change.next.Peer.GetClusterId())
 	}
+	change.next.CancelCount = max(change.next.CancelCount, state.Replication.GetCancelCount())
 	change.next.LineageId = cmp.Or(state.Replication.GetLineageId(), change.request.LineageId)
 	state.Replication = change.next
 	return nil
@@ -117,26 +121,24 @@ func (c *roleChange) apply() bool {
 		return c.attach()
 	case pb.ReplicationUpdate_ACTION_BEGIN_COPY:
 		return c.beginCopy()
-	case pb.ReplicationUpdate_ACTION_REPEAT_COPY:
-		// A repetition must not discard the state of a standby that follows again.
-		if !c.hasRole(pb.Replication_ROLE_STANDBY) || next.Failure == "" || c.state.Restoring {
-			return c.hasRole(pb.Replication_ROLE_STANDBY) && next.Copy != nil
+	case pb.ReplicationUpdate_ACTION_DISCARD_FALLBACK:
+		if !c.hasRole(pb.Replication_ROLE_STANDBY) {
+			return false
 		}
-		next.Copy, next.Failure, c.state.Restoring = &pb.CopyProgress{MinBulkBytes: request.MinBulkBytes}, "", true
-		c.raiseEpoch()
+		next.Fallback = nil
 	case pb.ReplicationUpdate_ACTION_TAKE_OVER:
 		return c.takeOver()
 	case pb.ReplicationUpdate_ACTION_YIELD:
 		return c.yield()
 	case pb.ReplicationUpdate_ACTION_END_SUCCESSION:
 		if next.Term == request.Term && next.Role == pb.Replication_ROLE_PRIMARY {
-			next.Succession = nil
+			c.forgetPredecessors(func(predecessor *pb.PeerCluster) bool { return predecessor.ClusterId == request.Peer.ClusterId })
 		}
 	case pb.ReplicationUpdate_ACTION_DETACH:
 		if !c.hasRole(pb.Replication_ROLE_PRIMARY) {
 			return next.Role == pb.Replication_ROLE_PRIMARY && next.Peer == nil
 		}
-		c.next = &pb.Replication{Term: next.Term, Succession: next.Succession, Promotion: next.Promotion}
+		c.next = &pb.Replication{Term: next.Term, Succession: next.Succession, Inherited: next.Inherited, Promotion: next.Promotion}
 	case pb.ReplicationUpdate_ACTION_REPORT:
 		if !c.hasRole(pb.Replication_ROLE_PRIMARY, pb.Replication_ROLE_FENCED) {
 			return false
@@ -153,11 +155,23 @@ func (c *roleChange) apply() bool {
 			return false
 		}
 		next.Peer, next.Failure, next.Renewal = request.Peer, request.Failure, c.state.UpdateCount+1
+		next.Inherited = request.Inherited
 	case pb.ReplicationUpdate_ACTION_FENCE:
 		if !c.hasRole(pb.Replication_ROLE_PRIMARY) || c.state.Restoring {
 			return c.hasRole(pb.Replication_ROLE_FENCED)
 		}
 		next.Role = pb.Replication_ROLE_FENCED
+		c.raiseEpoch()
+	case pb.ReplicationUpdate_ACTION_RELEASE:
+		if !c.hasRole(pb.Replication_ROLE_FENCED) || c.state.Sequence != request.Position.GetSequence() {
+			return false
+		}
+		next.IsReleased = true
+	case pb.ReplicationUpdate_ACTION_CANCEL_SWITCH:
+		if !c.hasRole(pb.Replication_ROLE_FENCED) || next.IsReleased {
+			return c.hasRole(pb.Replication_ROLE_PRIMARY)
+		}
+		next.Role, next.CancelCount = pb.Replication_ROLE_PRIMARY, next.CancelCount+1
 		c.raiseEpoch()
 	default:
 		return false
@@ -186,12 +200,19 @@ func (c *roleChange) attach() bool {
 	next.Peer, next.IsStandbyCopying = peer, true
 	next.Position = &pb.ReplicationPosition{Sequence: c.state.Sequence, Version: c.state.Version}
 	// The new cluster has replaced the predecessor, which can then no longer be told.
-	if slices.ContainsFunc(next.Succession.GetPredecessor().GetAddresses(), func(address string) bool {
-		return slices.Contains(peer.Addresses, address)
-	}) {
-		next.Succession = nil
-	}
+	c.forgetPredecessors(func(predecessor *pb.PeerCluster) bool {
+		return slices.ContainsFunc(predecessor.Addresses, func(address string) bool { return slices.Contains(peer.Addresses, address) })
+	})
 	return true
+}
+
+func (c *roleChange) forgetPredecessors(isSelected func(*pb.PeerCluster) bool) {
+	isForgotten := func(succession *pb.Succession) bool {
+		return succession.GetPredecessor() != nil && isSelected(succession.Predecessor)
+	}
+	if c.next.Inherited = slices.DeleteFunc(c.next.Inherited, isForgotten); isForgotten(c.next.Succession) {
+		c.next.Succession = nil
+	}
 }
 
 func (c *roleChange) beginCopy() bool {
@@ -200,7 +221,7 @@ func (c *roleChange) beginCopy() bool {
 	}
 	c.next = &pb.Replication{
 		Role: pb.Replication_ROLE_STANDBY, Term: c.request.Term, Peer: c.request.Peer,
-		Copy: &pb.CopyProgress{MinBulkBytes: c.request.MinBulkBytes},
+		Copy: &pb.CopyProgress{}, MinBulkBytes: c.request.MinBulkBytes,
 	}
 	c.state.Restoring = true
 	c.raiseEpoch()
@@ -221,7 +242,7 @@ func (c *roleChange) takeOver() bool {
 			next.Peer.GetClusterId() == c.request.Peer.ClusterId
 	}
 	c.next = &pb.Replication{
-		Term: next.Term + 1, Peer: next.Peer,
+		Term: next.Term + 1, Peer: next.Peer, Inherited: c.request.Inherited,
 		Position: &pb.ReplicationPosition{
 			Sequence: c.state.Sequence, Version: c.state.Version, Time: next.Position.GetTime() + next.Position.GetClockLead(),
 		},
@@ -239,7 +260,7 @@ func (c *roleChange) takeOver() bool {
 // it may have commits that the successor lacks.
 func (c *roleChange) yield() bool {
 	next, request, succession := c.next, c.request, c.request.Succession
-	if next.Term >= request.Term || next.Peer.GetClusterId() != request.Peer.ClusterId {
+	if next.Term >= request.Term || next.Peer.GetClusterId() != cmp.Or(succession.GetSuccessorId(), request.Peer.ClusterId) {
 		// A standby that has been removed has no claim on this cluster.
 		return true
 	} else if succession == nil {

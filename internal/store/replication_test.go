@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -193,6 +194,7 @@ func TestReplicatedBatchKeepsTheOrderOfWrites(t *testing.T) {
 	require.Equal(t, len(events), count)
 
 	for name, damage := range map[string]func(*pb.Batch){
+		"malformed block":       func(b *pb.Batch) { b.Replicated.HasCompressedEvents = true },
 		"event after the batch": func(b *pb.Batch) { b.LastVersion = 6 },
 		"event before it":       func(b *pb.Batch) { b.FirstVersion = 6 },
 		"truncated event":       func(b *pb.Batch) { b.Replicated.Events = b.Replicated.Events[:len(b.Replicated.Events)-1] },
@@ -203,5 +205,23 @@ func TestReplicatedBatchKeepsTheOrderOfWrites(t *testing.T) {
 		damaged := batch.CloneVT()
 		damage(damaged)
 		require.ErrorIs(t, ValidateBatch(damaged), txn.ErrInvalidArgument, name)
+	}
+}
+
+func TestCompressedEventsExpandToTheSameWrites(t *testing.T) {
+	for valueBytes, isCompressed := range map[int]bool{txn.MaxValueBytes: true, maxCompressedEventBytes: false} {
+		expected := &txn.Event{Version: 1, Changes: []txn.Change{{Kind: txn.MutationPut, Key: []byte("key"), Value: make([]byte, valueBytes)}}}
+		batch := &pb.Batch{
+			FirstVersion: 1, LastVersion: 1, Replicated: &pb.ReplicatedChanges{Events: txn.AppendBytes(nil, txn.AppendEvent(nil, expected))},
+		}
+		CompressEvents(batch.Replicated)
+		require.Equal(t, isCompressed, batch.SizeVT() < valueBytes)
+		var changes Changes
+		require.NoError(t, changes.Expand(batch, nil))
+		require.Equal(t, []*txn.Event{expected}, slices.Collect(changes.ListEvents()))
+		if isCompressed {
+			require.NoError(t, ValidateBatch(batch))
+			require.Greater(t, changes.GetMemoryBytes(), valueBytes, "the size of the batch does not limit the memory of its writes")
+		}
 	}
 }

@@ -39,7 +39,10 @@ func ListReplicationWarnings(state *pb.State, now int64) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("the standby's cluster time minus the primary's is %s, so a switch is refused, "+
 			"and a promotion waits until the standby's time has passed the primary's", lead.Round(time.Second)))
 	}
-	if succession := replication.GetSuccession(); succession.GetIsPromotion() && IsPrimary(state) {
+	for _, succession := range ListUnfenced(replication) {
+		if !IsPrimary(state) {
+			break
+		}
 		warnings = append(warnings, fmt.Sprintf("the former primary %q is not fenced yet, and may take commits; if it is "+
 			"gone for good, run 'seqkv standby remove'", succession.Predecessor.GetClusterId()))
 	}

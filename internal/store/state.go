@@ -110,7 +110,9 @@ func GetRank(candidate *pb.Candidate) uint64 {
 //   - BEGIN_RESTORE raises the epoch of a cluster that has no commits, and blocks ACQUIRE until
 //     the last batch of the restore.
 //   - ADVANCE_CLOCK makes the holder set the expiry clock to cluster time.
+//   - ARCHIVE_PROGRESS records the archiver that is furthest ahead.
 //   - BULK_LOAD makes the holder move a bulk load to its next phase.
+//   - RECORD makes the holder record the previous values of a range.
 //   - REPLICATION changes the role of the cluster in a pair. Only a primary has lease slots.
 func ApplyUpdate(state *pb.State, update *pb.Update) error {
 	origin := update.GetCandidate().GetOrigin()
@@ -142,6 +144,7 @@ func ApplyUpdate(state *pb.State, update *pb.Update) error {
 			*occupied = nil
 		}
 		state.Epoch, state.Holder = state.Epoch+1, renewed
+		confirmRecordings(state, state.UpdateCount)
 	case pb.Update_KIND_RENEW, pb.Update_KIND_VACATE:
 		if occupied == nil || (update.Renewal != 0 && update.Renewal != (*occupied).Renewal) {
 			return txn.ErrFenced.Withf("node %q has no lease slot with renewal %d",
@@ -150,11 +153,17 @@ func ApplyUpdate(state *pb.State, update *pb.Update) error {
 		*occupied = renewed
 		if update.Kind == pb.Update_KIND_VACATE {
 			*occupied = nil
+		} else if occupied == &state.Holder {
+			confirmRecordings(state, update.Renewal)
+		}
+	case pb.Update_KIND_RECORD:
+		if err := applyRecording(state, update.RecordedRange); err != nil {
+			return err
 		}
 	case pb.Update_KIND_FINALIZE:
 		state.ClusterVersion = max(state.ClusterVersion, update.ClusterVersion)
 	case pb.Update_KIND_BEGIN_RESTORE:
-		if err := checkNoPeer(state, "a restore"); err != nil {
+		if err := CheckNoPeer(state, "a restore"); err != nil {
 			return err
 		} else if state.Version != 0 || state.MaxIdTime != 0 {
 			return txn.ErrFenced.Withf(
@@ -163,8 +172,12 @@ func ApplyUpdate(state *pb.State, update *pb.Update) error {
 		state.Epoch, state.Holder, state.Restoring = state.Epoch+1, nil, true
 	case pb.Update_KIND_ADVANCE_CLOCK:
 		state.ClockAdvanceCount++
+	case pb.Update_KIND_ARCHIVE_PROGRESS:
+		if update.Archive.GetCoveredTime() > state.Archive.GetCoveredTime() {
+			state.Archive = update.Archive.CloneVT()
+		}
 	case pb.Update_KIND_BULK_LOAD:
-		if err := checkNoPeer(state, "a bulk load"); err != nil {
+		if err := CheckNoPeer(state, "a bulk load"); err != nil {
 			return err
 		} else if err := requestBulkPhase(state, update.BulkLoad); err != nil {
 			return err

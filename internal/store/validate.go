@@ -46,6 +46,9 @@ func validateResults(batch *pb.Batch) error {
 			return fmt.Errorf("expired key %d has %d bytes, expected 1 to %d", index, len(key), txn.MaxKeyBytes)
 		}
 	}
+	if err := validatePreviousValues(batch.PreviousValues); err != nil {
+		return err
+	}
 	var record txn.Record
 	var decoder txn.Decoder
 	for results := txn.NewReader(batch.Results); results.Len() > 0; resultCount++ {

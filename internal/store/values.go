@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/pb"
@@ -72,6 +73,29 @@ func ExceedsMaxBytes(request *pb.ReadRequest, result *pb.ReadResult, resultBytes
 	return GetByteLimit(request, txn.MaxScanBytes) < txn.MaxScanBytes && (resultBytes > int(request.MaxBytes) ||
 		result.Error.GetIsResultTooLarge() ||
 		(result.More && len(result.Rows) < int(request.Scan.GetLimit())))
+}
+
+// GetKeyByteLimit returns the limit on the stored values of request.Keys. Omitted values are still work for a store, so
+// the small lane takes up to txn.MaxScanBytes of them.
+func GetKeyByteLimit(request *pb.ReadRequest) int {
+	limit := GetByteLimit(request, txn.MaxReadBytes)
+	switch {
+	case !request.OmitsValues:
+		return limit
+	case limit < txn.MaxScanBytes:
+		return txn.MaxScanBytes
+	default:
+		return math.MaxInt
+	}
+}
+
+// OmitRowValues removes the values from the rows of result if request asks for that.
+func OmitRowValues(request *pb.ReadRequest, result *pb.ReadResult) {
+	if request.OmitsValues {
+		for _, row := range result.Rows {
+			row.Value = nil
+		}
+	}
 }
 
 // NewFailedResult returns a result that carries err.

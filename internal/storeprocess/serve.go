@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
+	"github.com/seqkv/seqkv/internal/consumer"
 	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/relay"
@@ -69,6 +70,7 @@ func Serve(ctx context.Context, config Config) error {
 		Endpoint: config.Endpoint, Address: config.Address, Log: backend, PrimaryArchive: config.PrimaryArchive,
 	})
 	defer agent.Close()
+	defer consumer.ExportMetrics(consumer.NewLogScan(backend))()
 	storeServer.SetLocalNode(localNode{Embedded: embedded, agent: agent})
 	serveContext, stopServing := context.WithCancel(backendContext)
 	defer stopServing()
@@ -97,10 +99,10 @@ func Serve(ctx context.Context, config Config) error {
 		slog.Warn("shutting down without a complete handoff", "error", err)
 	}
 	storeServer.Drain(backendContext)
-	if checkpointer, ok := backend.(interface{ Checkpoint(context.Context) error }); ok {
+	if restartable, ok := backend.(interface{ PrepareRestart(context.Context) error }); ok {
 		checkpointContext, cancel := context.WithTimeout(backendContext, checkpointTimeout)
 		defer cancel()
-		if err := checkpointer.Checkpoint(checkpointContext); err != nil {
+		if err := restartable.PrepareRestart(checkpointContext); err != nil {
 			slog.Warn("shutting down without a checkpoint; the next start replays the log", "error", err)
 		}
 	}

@@ -48,7 +48,7 @@ func allocate[T any](slab *[]T, count int) []T {
 	return (*slab)[start : start+count : start+count]
 }
 
-// Decode overwrites t with the content of entry. A query decodes to its ID alone. Decode checks
+// Decode overwrites t with the content of entry, which excludes the label. A query decodes to its ID alone. Decode checks
 // the encoding; Transaction.Validate checks the limits.
 func (d *Decoder) Decode(entry Entry, t *Transaction) error { return d.decode(entry, t, false) }
 
@@ -89,7 +89,9 @@ func (d *Decoder) decode(entry Entry, t *Transaction, isWritesOnly bool) error {
 
 func (d *Decoder) readBody(t *Transaction, isWritesOnly bool) {
 	flags := d.reader.ReadUint8()
-	if flags&^(flagReadVersion|flagIdempotencyKey|flagIdempotencyTTL|flagScript) != 0 {
+	if flags&^(flagReadVersion|flagIdempotencyKey|flagIdempotencyTTL|flagScript|flagLabel) != 0 {
+		d.reader.fail()
+	} else if flags&flagLabel != 0 && len(d.reader.ReadBytes()) > MaxLabelBytes {
 		d.reader.fail()
 	}
 	t.HasReadVersion = flags&flagReadVersion != 0

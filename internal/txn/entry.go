@@ -10,7 +10,7 @@ import (
 //
 //	format (1) | kind (1) | ID (16) | Hash (16) | origin (8) | body
 //
-// The body of a transaction is canonical, and Hash is the first 16 bytes of its SHA-256. Each key
+// The body of a transaction is canonical, and Hash is the first 16 bytes of its SHA-256 without the label. Each key
 // in the body is stored as the length shared with the previous key and the remaining suffix.
 // An outcome query has no body and a zero Hash. Accessors require a successful CheckHeader.
 type Entry []byte
@@ -21,11 +21,14 @@ const (
 
 	kindTransaction = 1
 	kindQuery       = 2
+	// flagNeedsOutcome is in the byte of the kind. Like the origin, it is not part of the content.
+	flagNeedsOutcome = 1 << 7
 
 	flagReadVersion    = 1 << 0
 	flagIdempotencyKey = 1 << 1
 	flagIdempotencyTTL = 1 << 2
 	flagScript         = 1 << 3
+	flagLabel          = 1 << 4
 
 	mutationKindMask = 0x0f
 	flagMin          = 1 << 4
@@ -39,7 +42,7 @@ const (
 // CheckHeader returns ErrMalformed unless e has a complete header of a known format.
 func (e Entry) CheckHeader() error {
 	if len(e) < entryHeaderBytes || e[0] != entryFormat ||
-		(e[1] != kindTransaction && e[1] != kindQuery && !isJobKind(e[1])) {
+		(e.getKind() != kindTransaction && !e.IsQuery() && !isJobKind(e.getKind())) {
 		return ErrMalformed.Withf("queue entry of %d bytes has unknown header %x", len(e), []byte(e[:min(len(e), 2)]))
 	}
 	return nil
@@ -47,6 +50,19 @@ func (e Entry) CheckHeader() error {
 
 // IsQuery reports whether e is an outcome query, which aborts its ID if that is undecided.
 func (e Entry) IsQuery() bool { return e[1] == kindQuery }
+
+func (e Entry) getKind() byte { return e[1] &^ flagNeedsOutcome }
+
+// RequireOutcome returns a copy of e, which is not a query, that the sequencer does not refuse. That requires cluster
+// version 6.
+func (e Entry) RequireOutcome() Entry {
+	e = slices.Clone(e)
+	e[1] |= flagNeedsOutcome
+	return e
+}
+
+// NeedsOutcome reports whether e is a result of RequireOutcome.
+func (e Entry) NeedsOutcome() bool { return e[1]&flagNeedsOutcome != 0 }
 
 // ID returns the transaction ID.
 func (e Entry) ID() ID { return ID(e[2:18]) }
@@ -69,7 +85,7 @@ func appendEntryHeader(buffer []byte, kind byte, id ID, origin uint64) []byte {
 // EncodeQuery returns the entry of an outcome query.
 func EncodeQuery(id ID, origin uint64) Entry { return appendEntryHeader(nil, kindQuery, id, origin) }
 
-// EncodeEntry returns the entry of t, which must be valid.
+// EncodeEntry returns the entry of t, which must be valid, without its label.
 func EncodeEntry(t *Transaction, origin uint64) Entry { return EncodeEntryInto(nil, t, origin) }
 
 // EncodeEntryInto is EncodeEntry, but overwrites buffer if that is large enough.
@@ -93,12 +109,14 @@ func (e Entry) AppendWithBody(buffer []byte, t *Transaction) []byte {
 	return appendBody(buffer, t)
 }
 
-// AppendWithoutMutations is AppendWithBody for a t without mutations, but leaves the entry open for mutationCount
-// mutations from AppendMutations.
+// AppendWithoutMutations is AppendWithBody for a t without mutations, but keeps the label of e, and leaves the entry
+// open for mutationCount mutations from AppendMutations.
 func (e Entry) AppendWithoutMutations(buffer []byte, t *Transaction, mutationCount int) []byte {
-	buffer = e.AppendWithBody(buffer, t)
-	if e.IsQuery() {
+	start := len(buffer)
+	if buffer = e.AppendWithBody(buffer, t); e.IsQuery() {
 		return buffer
+	} else if label := e.GetLabel(); label != nil {
+		buffer = insertLabel(buffer, start, label)
 	}
 	// The body ends with its count of mutations, which has one byte.
 	return binary.AppendUvarint(buffer[:len(buffer)-1], uint64(mutationCount))

@@ -34,8 +34,8 @@ func (e Entry) SetJobCost(cost int) { e[1] = kindJob + byte(bits.Len32(uint32(co
 
 // GetJobCost returns the argument of SetJobCost to a factor of 1.5, or 0.
 func (e Entry) GetJobCost() int {
-	if !isJobKind(e[1]) {
+	if !isJobKind(e.getKind()) {
 		return 0
 	}
-	return 3 << (e[1] - kindJob) / 4
+	return 3 << (e.getKind() - kindJob) / 4
 }

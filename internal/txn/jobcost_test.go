@@ -29,3 +29,22 @@ func TestJobCostChangesOnlyTheKindOfAnEntry(t *testing.T) {
 		require.InEpsilon(t, cost, txn.Entry(summary).GetJobCost(), 0.51)
 	}
 }
+
+func TestRequireOutcomeKeepsContentAndJobCost(t *testing.T) {
+	put := txn.Mutation{Kind: txn.MutationPut, Key: []byte("a"), Value: make([]byte, 100)}
+	for _, cost := range []int{0, 100} {
+		entry := txn.EncodeEntry(&txn.Transaction{ID: txn.NewID(1e15), Mutations: []txn.Mutation{put}}, 1)
+		if cost > 0 {
+			entry.SetJobCost(cost)
+		}
+		summary, err := new(txn.Summarizer).AppendSummary(nil, entry.RequireOutcome())
+		require.NoError(t, err)
+		actual := txn.Entry(summary)
+		require.NoError(t, actual.CheckHeader())
+		require.True(t, actual.NeedsOutcome())
+		require.False(t, entry.NeedsOutcome())
+		require.False(t, actual.IsQuery())
+		require.Equal(t, entry.Hash(), actual.Hash())
+		require.Equal(t, entry.GetJobCost(), actual.GetJobCost())
+	}
+}

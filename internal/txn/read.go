@@ -11,6 +11,8 @@ type ReadRequest struct {
 	SnapshotID string
 	// Background makes the request yield to those without it.
 	Background bool
+	// KeysOnly leaves Item.Value empty, so that MaxReadBytes does not apply.
+	KeysOnly bool
 }
 
 // Item is a key with its value. An absent key has Version 0.
@@ -37,6 +39,13 @@ type ReadResponse struct {
 // GetExpiryClock returns the expiry clock at the end of the read, rounded down to a millisecond of cluster time.
 func (r *ReadResponse) GetExpiryClock() int64 { return r.TransactionID.Time() - r.ExpiryClockLag }
 
+// ClearValues removes the values from r.Entries.
+func (r *ReadResponse) ClearValues() {
+	for index := range r.Entries {
+		r.Entries[index].Value = nil
+	}
+}
+
 // ScanRequest reads one page of a range from one snapshot.
 type ScanRequest struct {
 	// Prefix selects the keys that start with it. It excludes Start and End.
@@ -52,6 +61,8 @@ type ScanRequest struct {
 	SnapshotID string
 	// Background makes the request yield to those without it.
 	Background bool
+	// KeysOnly leaves Item.Value empty.
+	KeysOnly bool
 }
 
 // ScanResponse is the result of a ScanRequest.

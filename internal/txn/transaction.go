@@ -24,6 +24,8 @@ type Transaction struct {
 	Mutations      []Mutation
 	// Script, if not nil, runs last.
 	Script *Script
+	// Label is up to MaxLabelBytes of text that watches and the history show. It is not part of the content.
+	Label string
 	// Background makes the commit yield to the requests without it. It is not part of the content.
 	Background bool
 	// FirstAttempt says that this is no retry after a conflict, so a node may refuse it for an overloaded key without

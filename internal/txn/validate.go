@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 )
 
@@ -23,7 +24,7 @@ func (t *Transaction) Validate() error {
 			return err
 		}
 	}
-	if err := t.validateIdempotencyTTL(); err != nil {
+	if err := cmp.Or(t.validateIdempotencyTTL(), ValidateLabel(t.Label)); err != nil {
 		return err
 	}
 	for index, key := range t.ReadKeys {

@@ -23,6 +23,12 @@ type WatchRequest struct {
 	// the watch starts at the current version.
 	AfterVersion    uint64
 	HasAfterVersion bool
+	// PreviousValues makes the changes carry Change.Previous. The cluster records those from the first such request for
+	// a range on, so earlier changes lack them.
+	PreviousValues bool
+
+	// skippedPartitions is set by SkipPartitions.
+	skippedPartitions uint64
 }
 
 // GetRange validates r and returns the range that it selects.
@@ -44,3 +50,14 @@ type Watcher interface {
 
 // ErrWatchClosed is the result of Next after Close.
 var ErrWatchClosed = ErrCanceled.Withf("watch is closed")
+
+type catchUpKey struct{}
+
+// WithCatchUp returns the context for a watch that is far behind and should get a reader of its own: the archive if its
+// node has one, which costs the stores nothing, and otherwise a replay of the log that it need not wait to share.
+func WithCatchUp(ctx context.Context) context.Context {
+	return context.WithValue(ctx, catchUpKey{}, true)
+}
+
+// IsCatchUp reports whether ctx is from WithCatchUp.
+func IsCatchUp(ctx context.Context) bool { return ctx.Value(catchUpKey{}) != nil }

@@ -81,6 +81,13 @@ var statements = []statement{
 		t.IdempotencyTTL, err = parseTTL(arguments[1:])
 		return errors.Join(err, txn.ValidateIdempotencyKey(t.IdempotencyKey))
 	}},
+	{"label TEXT", func(t *txn.Transaction, arguments [][]byte) error {
+		if t.Label != "" {
+			return errRepeated
+		}
+		t.Label = string(arguments[0])
+		return txn.ValidateLabel(t.Label)
+	}},
 	{"transaction-id UUID", func(t *txn.Transaction, arguments [][]byte) (err error) {
 		if !t.ID.IsZero() {
 			return errRepeated

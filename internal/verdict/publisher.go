@@ -22,10 +22,10 @@ const (
 	maxBacklogBytes = 16 << 20
 	// maxStatusAge is the time for which announcements share one status.
 	maxStatusAge = timing.TickInterval
-	// With more than maxUnpacedStores store processes, those without nodes and without a log get an announcement per
-	// pacedInterval.
-	maxUnpacedStores = 9
-	pacedInterval    = timing.StallTimeout
+	// With more than maxUnpacedLinks store processes, those without nodes and without a log get an announcement per
+	// pacedInterval. So do all relays of a follower that has more links than that, and only reports commits on them.
+	maxUnpacedLinks = 9
+	pacedInterval   = timing.StallTimeout
 )
 
 // Publisher is the sequencer's part of the verdict path. It pushes one frame per batch on each link to a relay. While
@@ -62,6 +62,8 @@ type relayLink struct {
 	// address is "" for the relay of a host.
 	address string
 	report  atomic.Pointer[pb.RelayReport]
+	// signal ends the wait for the next announcement. It is set before the link is added.
+	signal chan struct{}
 	// These are guarded by Publisher.mutex.
 	published, forwarded wire.Frame
 	lossCount            uint64
@@ -81,6 +83,7 @@ func NewPublisher(endpoint *wire.Endpoint, origin uint64, getStatus func() *pb.S
 func (p *Publisher) ObserveView(view *pb.View) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	defer p.wakeLinksAfterPromotion(p.isOnlyFollower())
 	p.addresses, p.logAddresses, p.leaderAddress = store.ListAddresses(view), view.LogAddresses, getLeaderAddress(view)
 	p.isReporting.Store(hasEarlyReports(view) && slices.Contains(p.logAddresses, p.endpoint.Address))
 	p.selectForwardingLink()
@@ -91,8 +94,24 @@ func (p *Publisher) ObserveView(view *pb.View) {
 func (p *Publisher) SetActive(isActive bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	defer p.wakeLinksAfterPromotion(p.isOnlyFollower())
 	p.isActive = isActive
 	p.reconcileLinks()
+}
+
+// isOnlyFollower reports whether nothing waits for the announcements of this process, which is neither the holder, the
+// standby nor the leader. It requires p.mutex.
+func (p *Publisher) isOnlyFollower() bool {
+	return !p.isActive && p.isReporting.Load() && p.leaderAddress != "" && p.leaderAddress != p.endpoint.Address
+}
+
+// wakeLinksAfterPromotion sends announcements at once if isOnlyFollower is no longer true. It requires p.mutex.
+func (p *Publisher) wakeLinksAfterPromotion(wasOnlyFollower bool) {
+	if wasOnlyFollower && !p.isOnlyFollower() {
+		for _, link := range p.relays {
+			wakeup.Notify(link.signal)
+		}
+	}
 }
 
 // Close closes the links to the store processes and waits for their goroutines.
@@ -186,6 +205,8 @@ func (p *Publisher) runLink(ctx context.Context, link *relayLink, newAnnouncemen
 	if err := link.Call(callContext, store.TypeAnnounce, &pb.Announcement{Origin: p.origin}, &report); err != nil {
 		return err
 	}
+	link.signal = make(chan struct{}, 1)
+	defer context.AfterFunc(link.Context(), func() { wakeup.Notify(link.signal) })()
 	if !p.addLink(report.RelayId, link) {
 		return fmt.Errorf("store %q is already linked under another address", link.Peer.Name)
 	}
@@ -194,7 +215,7 @@ func (p *Publisher) runLink(ctx context.Context, link *relayLink, newAnnouncemen
 		announcement := newAnnouncement()
 		p.mutex.Lock()
 		announcement.RelayId, announcement.IsForwarding = report.RelayId, link == p.forwardingLink
-		announcement.LossCount, announcement.IsPaced = announcement.LossCount+link.lossCount, p.isPaced(link)
+		announcement.LossCount, announcement.IsPaced = announcement.LossCount+link.lossCount, p.isPaced(link, announcement)
 		p.mutex.Unlock()
 		link.Start(wire.Frame{Type: store.TypeAnnounce}, announcement, func(frame wire.Frame, err error) {
 			if reply := (&pb.RelayReport{}); err == nil && link.Parse(frame, reply) == nil {
@@ -202,7 +223,7 @@ func (p *Publisher) runLink(ctx context.Context, link *relayLink, newAnnouncemen
 			}
 		})
 		link.Flush()
-		if !wakeup.Wait(ctx, link.Context().Done(), getAnnouncementInterval(announcement)) || link.Context().Err() != nil {
+		if !wakeup.Wait(ctx, link.signal, getAnnouncementInterval(announcement)) || link.Context().Err() != nil {
 			break
 		}
 	}
@@ -210,9 +231,12 @@ func (p *Publisher) runLink(ctx context.Context, link *relayLink, newAnnouncemen
 }
 
 // isPaced requires p.mutex.
-func (p *Publisher) isPaced(link *relayLink) bool {
+func (p *Publisher) isPaced(link *relayLink, announcement *pb.Announcement) bool {
+	if len(p.relays) > maxUnpacedLinks && p.isOnlyFollower() && announcement.Origin == p.origin {
+		return true
+	}
 	report := link.report.Load()
-	return len(p.addresses) > maxUnpacedStores && !link.isHost() && link.Version >= wire.ClusterVersion6 &&
+	return len(p.addresses) > maxUnpacedLinks && !link.isHost() && link.Version >= wire.ClusterVersion6 &&
 		report != nil && len(report.Versions) == 0 && !slices.Contains(p.logAddresses, link.address)
 }
 

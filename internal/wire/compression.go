@@ -20,13 +20,18 @@ var scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // AppendCompressed appends data as one S2 block. If that saves too little, it returns buffer and false.
 // See journal/compression.md.
 func AppendCompressed(buffer, data []byte) ([]byte, bool) {
-	scratch := scratchBuffers.Get().(*[]byte)
-	defer scratchBuffers.Put(scratch)
-	*scratch = s2.Encode((*scratch)[:cap(*scratch)], data)
-	if len(*scratch) > len(data)-len(data)/minSavingDivisor {
+	block := scratchBuffers.Get().(*[]byte)
+	defer scratchBuffers.Put(block)
+	if !compressInto(block, data) {
 		return buffer, false
 	}
-	return append(buffer, *scratch...), true
+	return append(buffer, *block...), true
+}
+
+// compressInto replaces *block by the compressed form of data, and reports whether that saves enough.
+func compressInto(block *[]byte, data []byte) bool {
+	*block = s2.Encode((*block)[:cap(*block)], data)
+	return len(*block) <= len(data)-len(data)/minSavingDivisor
 }
 
 // GetDecompressedBytes returns the size of the data in block, or an error if that exceeds maxBytes.
@@ -59,10 +64,12 @@ func (c *Conn) SendCompressed(frame Frame, message Message) {
 	}
 	scratch := scratchBuffers.Get().(*[]byte)
 	defer scratchBuffers.Put(scratch)
+	block := scratchBuffers.Get().(*[]byte)
+	defer scratchBuffers.Put(block)
 	frame.Version = c.Version
 	*scratch = AppendFrame((*scratch)[:0], frame, message)
-	if block, isSmaller := AppendCompressed(nil, *scratch); isSmaller {
-		c.Send(Frame{Type: TypeCompressed, Body: block}, nil)
+	if compressInto(block, *scratch) {
+		c.Send(Frame{Type: TypeCompressed, Body: *block}, nil)
 	} else {
 		c.Send(frame, message)
 	}

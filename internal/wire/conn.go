@@ -57,6 +57,8 @@ type Conn struct {
 	pending    []byte
 	spare      []byte
 	isFlushing bool
+	// flushTimer is nil until the first call of SendWithin.
+	flushTimer *time.Timer
 }
 
 // Context ends when the connection closes. Its cause is the first error.
@@ -185,6 +187,20 @@ func (c *Conn) Flush() {
 func (c *Conn) Send(frame Frame, message Message) {
 	c.Write(frame, message)
 	c.Flush()
+}
+
+// SendWithin is Write, and flushes after maxDelay unless another frame has caused that. The two then share a packet.
+func (c *Conn) SendWithin(frame Frame, message Message, maxDelay time.Duration) {
+	frame.Version = c.Version
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// A frame that is buffered already has a flush ahead.
+	if len(c.pending) == 0 && c.flushTimer == nil {
+		c.flushTimer = time.AfterFunc(maxDelay, c.Flush)
+	} else if len(c.pending) == 0 {
+		c.flushTimer.Reset(maxDelay)
+	}
+	c.pending = AppendFrame(c.pending, frame, message)
 }
 
 // Reply answers request with err if that is not nil, and otherwise with message, which may be nil.

@@ -81,9 +81,11 @@ func (s *socket) Write(data []byte) (int, error) {
 func (s *socket) sendBacklog() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// A stream that its window limits would otherwise allocate each of its bytes several times.
+	var data []byte
 	for s.backlogBytes > 0 {
-		data, output := s.backlog, s.output
-		s.backlog = nil
+		output := s.output
+		data, s.backlog = s.backlog, data[:0]
 		s.mutex.Unlock()
 		_, err := output.Write(data)
 		s.mutex.Lock()
@@ -95,6 +97,7 @@ func (s *socket) sendBacklog() {
 		close(s.progress)
 		s.progress = make(chan struct{})
 	}
+	s.backlog = nil
 }
 
 func (s *socket) getBacklogBytes() int {

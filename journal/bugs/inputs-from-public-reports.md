@@ -48,4 +48,9 @@ copy of the event, all duly charged, and the garbage collector's headroom did th
 copy, and the encoded copy is charged too. With 1,200 watches that read nothing and a commit of 3.3 MiB, one run each, the node's
 peak fell from 922 to 457 MiB for gRPC, and from 925 to 534 MiB for JSON lines. The budget is 512 MiB.
 
+JSON stayed above the budget because of the garbage of its encoding: a base64 string per value, a buffer that grows by copying,
+and another copy for the newline, all before the charge. A large event is now charged first, and encoded and written one change
+at a time. On three cores, where the collector has less time, alternating runs peaked at 747 and 773 MiB before, and at 330 and
+338 MiB after.
+
 A store still sends the event once per watch, and again to each that was refused and continues from the log.

@@ -12,4 +12,4 @@
 
 **Cost.** Each such read first fails on all stores, and then sends one request to each. Stores of an earlier release report no extents.
 
-**Still open.** Pins are in memory, so a rolling restart ends a long snapshot. Pebble cannot reopen a snapshot, so a fix needs a second database for each, which was not built. `TestKnownIssueRollingRestartEndsLongSnapshot` shows it.
+A rolling restart also ended a long snapshot, until pins [outlived planned restarts](../long-snapshots.md#across-a-restart).

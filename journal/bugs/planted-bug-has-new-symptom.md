@@ -13,3 +13,12 @@ Found by CI.
 **Tests.** `TestPlantedBugs/recovery-without-pending-voters`: found by 14 of 32 seeds, and by 0 with the previous pattern.
 
 **Cost.** None.
+
+## Again, with pair commit
+
+The same bug was later found only at seed 36, and in another build after seed 100, which kept CI waiting for 20 minutes. A follower now commits
+what it and the leader have both synced, so a delayed link no longer hides the commit of the promotion from it. Correcting the driver's wait
+alone gave 0 of 16 seeds. With the leader's sync delayed as much as the link, 16 of 16 find the bug, and 10 seeds without it pass.
+
+`restore-without-last-segment` got a new symptom at the same time. The comparison of a restore with a scan as of its version ends the run
+before the checker sees the restore, in 8 of 8 seeds. Its pattern accepts both.

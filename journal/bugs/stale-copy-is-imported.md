@@ -10,4 +10,4 @@
 
 An import could compare two sources and refuse if they differ. That was not built: it doubles each import, the stale store would still answer reads, and a rebuild that needs two sources fails while one is down.
 
-Only the operator's logs tell which store is stale; docs/failures.md has the procedure. `TestKnownIssueStaleCopyOfEarlierReleaseIsImported` shows the bug.
+Only the operator's logs tell which store is stale; CHANGELOG.md has the procedure. `TestKnownIssueStaleCopyOfEarlierReleaseIsImported` shows the bug.

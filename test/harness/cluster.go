@@ -57,8 +57,9 @@ type Cluster struct {
 	Clients []*workload.Client
 	// TenantCount is the number of tenants that LoadTenants wrote.
 	TenantCount int
-	// VersionJump is passed to the checker.
-	VersionJump history.VersionJump
+	// VersionJump and HasOtherWriters are passed to the checker.
+	VersionJump     history.VersionJump
+	HasOtherWriters bool
 
 	options Options
 	// advertised has the proxy address of each process.
@@ -285,7 +286,7 @@ func (c *Cluster) CheckHistory(ctx context.Context, isFaultFree bool) (*history.
 	err := workload.Complete(ctx, c.Clients, history.Range{})
 	report := history.Check(c.Recorder.GetOperations(), history.Options{
 		MaxCallDuration: workload.MaxCallDuration, IsFaultFree: isFaultFree, ClockSteps: c.clockSteps,
-		VersionJump: c.VersionJump,
+		VersionJump: c.VersionJump, HasOtherWriters: c.HasOtherWriters,
 	})
 	for _, process := range c.GetProcesses() {
 		if content, _ := os.ReadFile(process.LogPath); bytes.Contains(content, []byte("WARNING: DATA RACE")) {

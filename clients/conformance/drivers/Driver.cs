@@ -25,7 +25,77 @@ while (input.ReadLine() is string line)
 {
     Plan plan = JsonSerializer.Deserialize<Plan>(line)!;
     _ = Task.Run(() => plan.Watch != null ? RunWatchAsync(plan.Tag, plan.Watch)
+        : plan.Consumer != "" ? RunConsumerAsync(plan.Tag, plan.Consumer)
+        : plan.ReadsHistory ? RunHistoryAsync(plan.Tag)
         : plan.ReadsSnapshot ? RunSnapshotAsync(plan.Tag, plan.Steps[0], plan.Steps[1]) : RunPlanAsync(plan));
+}
+
+async Task RunConsumerAsync(int tag, string name)
+{
+    var result = new Dictionary<string, object?> { ["Tag"] = tag };
+    try
+    {
+        await client.CreateConsumerAsync(name, new ConsumerOptions { Prefix = "p/", PreviousValues = true });
+        await client.RunConsumerAsync(name, (transaction, events) =>
+        {
+            foreach (WatchEvent next in events)
+            {
+                if (next.Changes[0].Key == "p/stop") throw new InvalidOperationException("the plan fails");
+                transaction.Add("out/count", 1);
+                transaction.Put($"out/{next.Version}", next.Changes[0].Previous!.Value.Text ?? "absent");
+            }
+            return Task.CompletedTask;
+        }, new MemberOptions { MaxChanges = 2 });
+    }
+    catch (Exception error) when (error is SeqkvException or InvalidOperationException)
+    {
+        (result["Reason"], result["Message"]) = ((error as SeqkvException)?.Reason ?? "FUNCTION_FAILED", error.Message);
+    }
+    Console.WriteLine(JsonSerializer.Serialize(result));
+}
+
+async Task RunHistoryAsync(int tag)
+{
+    var lines = new List<string>();
+    var result = new Dictionary<string, object?> { ["Tag"] = tag, ["Lines"] = lines };
+    try
+    {
+        long version = (await client.RunTransactionAsync(transaction =>
+        {
+            transaction.Put("p/a", "new");
+            transaction.Put("q/a", "other");
+            transaction.DeleteRange("p/b", "q/");
+            return Task.CompletedTask;
+        }, new TransactionOptions { Label = "tráde" })).Version;
+        await foreach (WatchEvent next in client.WatchAsync(
+            new WatchOptions { Prefix = "p/", AfterVersion = version - 1, Labels = true }))
+        {
+            if (next.Changes.Count == 0) continue;
+            lines.Add(next.Label);
+            break;
+        }
+        foreach (long pastVersion in new[] { version, version - 1 })
+        {
+            var scan = new ScanAsOfOptions { Prefix = "p/", Version = pastVersion };
+            await foreach (Item item in client.ScanAsOfAsync(scan)) lines.Add($"{item.Key}={item.Text}@{item.Version}");
+        }
+        var options = new HistoryOptions { Prefix = "p/", Limit = 1 };
+        for (int index = 0; index < 2; index++)
+        {
+            HistoryPage page = await client.ReadHistoryAsync(options);
+            HistoryEntry entry = page.Entries[0];
+            options.ContinueVersion = page.ContinueVersion;
+            lines.Add($"{entry.Event.Version} {entry.Event.Label} through {page.EndVersion}");
+            lines.AddRange(entry.Event.Changes.Select(change => $"{change.Key} was {change.Previous?.Text}"));
+            lines.AddRange(entry.OtherKeys.Select(key => key.ToString()));
+            lines.AddRange(entry.OtherRanges.Select(range => $"{range.Start} to {range.End}"));
+        }
+    }
+    catch (SeqkvException error)
+    {
+        (result["Reason"], result["Message"]) = (error.Reason, error.Message);
+    }
+    Console.WriteLine(JsonSerializer.Serialize(result));
 }
 
 async Task RunSnapshotAsync(int tag, Step get, Step scan)
@@ -190,4 +260,4 @@ record Step(string Kind, string Key, string Value, string End, string Prefix, st
 record WatchPlan(string Prefix, long? AfterVersion, int Count);
 
 record Plan(int Tag, string? IdempotencyKey, long? IdempotencyTTL, int MaxAttempts, Step[] Steps, WatchPlan? Watch,
-    bool ReadsSnapshot, int CancelAfter);
+    bool ReadsSnapshot, int CancelAfter, string Consumer, bool ReadsHistory);

@@ -106,7 +106,7 @@ json EncodeEvent(const seqkv::Event& event) {
   json encoded = {
       {"Version", event.version}, {"ID", event.transaction_id}, {"CommitTime", event.commit_time_microseconds}};
   const json kinds = {"put", "delete", "delete_range"};
-  for (const auto& [kind, key, value, end, expire_time] : event.changes) {
+  for (const auto& [kind, key, value, end, expire_time, previous] : event.changes) {
     encoded["Changes"].push_back({{"Kind", kinds[static_cast<std::size_t>(kind)]},
                                   {"Key", key},
                                   {"Value", value},
@@ -158,9 +158,84 @@ void StartWatch(seqkv::Client& client, const json& plan) {
                NewErrorPrinter(run));
 }
 
+void CopyPreviousValues(const seqkv::Transaction& transaction, const std::vector<seqkv::Event>& events) {
+  for (const seqkv::Event& event : events) {
+    if (event.changes.at(0).key == "p/stop") return transaction.Fail("the plan fails");
+    transaction.Add("out/count", 1);
+    transaction.Put("out/" + std::to_string(event.version), event.changes[0].previous.value().value.value_or("absent"));
+  }
+  transaction.Commit();
+}
+
+void StartConsumer(seqkv::Client& client, const std::shared_ptr<Run>& run) {
+  std::string name = run->plan["Consumer"];
+  auto on_end = [run](const std::optional<seqkv::Error>& error) { NewErrorPrinter(run)(error.value()); };
+  client.CreateConsumer(name, {"p/", {}, true}, [&client, name, on_end](const std::optional<seqkv::Error>& error) {
+    if (error) return on_end(error);
+    client.RunConsumer(name, {"", 2}, CopyPreviousValues, on_end);
+  });
+}
+
+void AddHistoryPages(seqkv::Client& client, const std::shared_ptr<Run>& run, std::int64_t continue_version) {
+  seqkv::HistoryOptions options;
+  options.prefix = "p/";
+  options.limit = 1;
+  options.continue_version = continue_version;
+  auto on_page = [&client, run, continue_version](const seqkv::HistoryPage& page) {
+    const seqkv::HistoryEntry& entry = page.entries.at(0);
+    json& lines = run->result["Lines"];
+    lines +=
+        std::to_string(entry.event.version) + " " + entry.event.label + " through " + std::to_string(page.end_version);
+    for (const seqkv::Change& change : entry.event.changes) {
+      lines += change.key + " was " + change.previous.value().value.value_or("");
+    }
+    for (const std::string& key : entry.other_keys) lines += key;
+    for (const seqkv::Range& range : entry.other_ranges) lines += range.start + " to " + range.end;
+    if (continue_version == 0) return AddHistoryPages(client, run, page.continue_version);
+    std::cout << run->result << std::endl;
+  };
+  client.ReadHistory(options, on_page, NewErrorPrinter(run));
+}
+
+void AddPastRows(seqkv::Client& client, const std::shared_ptr<Run>& run, std::int64_t version, bool is_last) {
+  seqkv::ScanAsOfOptions options;
+  options.prefix = "p/";
+  options.version = version;
+  auto on_page = [&client, run, is_last](const seqkv::PastPage& page) {
+    for (const seqkv::Item& item : page.items) {
+      run->result["Lines"] += item.key + "=" + item.value.value() + "@" + std::to_string(item.version);
+    }
+    is_last ? AddHistoryPages(client, run, 0) : AddPastRows(client, run, page.version - 1, true);
+  };
+  client.ScanAsOf(options, on_page, NewErrorPrinter(run));
+}
+
+void StartHistory(seqkv::Client& client, const std::shared_ptr<Run>& run) {
+  auto trade = [](const seqkv::Transaction& transaction) {
+    transaction.Put("p/a", "new");
+    transaction.Put("q/a", "other");
+    transaction.DeleteRange("p/b", "q/");
+    transaction.Commit();
+  };
+  seqkv::TransactionOptions options;
+  options.label = "tráde";
+  client.RunTransaction(trade, options, [&client, run](const seqkv::Result& result) {
+    if (result.error) return NewErrorPrinter(run)(*result.error);
+    auto on_event = [&client, run](const seqkv::Event& event) {
+      if (event.changes.empty()) return true;
+      run->result["Lines"] += event.label;
+      AddPastRows(client, run, event.version, false);
+      return false;
+    };
+    client.Watch({"p/", {}, result.outcome->version - 1, false, true}, on_event, NewErrorPrinter(run));
+  });
+}
+
 void StartPlan(seqkv::Client& client, const json& plan) {
   if (!plan["Watch"].is_null()) return StartWatch(client, plan);
   auto run = std::make_shared<Run>(Run{plan, {{"Tag", plan["Tag"]}}});
+  if (plan["Consumer"] != "") return StartConsumer(client, run);
+  if (plan["ReadsHistory"]) return StartHistory(client, run);
   if (plan["ReadsSnapshot"]) return StartSnapshot(client, run);
   auto run_attempt = [run](const seqkv::Transaction& transaction) {
     run->result["Attempts"].push_back(json::object());

@@ -5,6 +5,7 @@ import json
 import ssl
 import sys
 import threading
+from collections.abc import Iterator
 from typing import Any
 
 import seqkv
@@ -127,6 +128,60 @@ def run_watch(client: seqkv.Client, plan: dict[str, Any]) -> None:
         print(json.dumps(result), flush=True)
 
 
+def copy_previous_values(transaction: seqkv.Transaction, events: list[seqkv.Event]) -> None:
+    for event in events:
+        change = event.changes[0]
+        if change.key == b"p/stop" or change.previous is None:
+            raise RuntimeError("the plan fails")
+        transaction.add("out/count", 1)
+        transaction.put(f"out/{event.version}", change.previous.value or b"absent")
+
+
+def run_consumer(client: seqkv.Client, plan: dict[str, Any]) -> None:
+    result = {"Tag": plan["Tag"]}
+    try:
+        client.create_consumer(plan["Consumer"], "p/", previous_values=True)
+        client.run_consumer(plan["Consumer"], copy_previous_values, max_changes=2)
+    except seqkv.Error as error:
+        result.update(Reason=error.reason, Message=str(error))
+    except RuntimeError:
+        result.update(Reason="FUNCTION_FAILED")
+    with output_lock:
+        print(json.dumps(result), flush=True)
+
+
+def read_history_lines(client: seqkv.Client) -> Iterator[str]:
+    def trade(transaction: seqkv.Transaction) -> None:
+        transaction.put("p/a", "new")
+        transaction.put("q/a", "other")
+        transaction.delete_range("p/b", "q/")
+
+    version = client.run_transaction(trade, label="tráde").version
+    yield next(event for event in client.watch("p/", after_version=version - 1, labels=True) if event.changes).label
+    for past_version in (version, version - 1):
+        for item in client.scan_as_of("p/", version=past_version):
+            yield f"{item.key.decode()}={(item.value or b'').decode()}@{item.version}"
+    continue_version = 0
+    for _ in range(2):
+        page = client.read_history("p/", limit=1, continue_version=continue_version)
+        continue_version, entry = page.continue_version, page.entries[0]
+        yield f"{entry.event.version} {entry.event.label} through {page.end_version}"
+        for change in entry.event.changes:
+            yield f"{change.key.decode()} was {((change.previous and change.previous.value) or b'').decode()}"
+        yield from (key.decode() for key in entry.other_keys)
+        yield from (f"{start.decode()} to {end.decode()}" for start, end in entry.other_ranges)
+
+
+def run_history(client: seqkv.Client, plan: dict[str, Any]) -> None:
+    result = {"Tag": plan["Tag"]}
+    try:
+        result["Lines"] = list(read_history_lines(client))
+    except seqkv.Error as error:
+        result.update(Reason=error.reason, Message=str(error))
+    with output_lock:
+        print(json.dumps(result), flush=True)
+
+
 def run_snapshot(client: seqkv.Client, plan: dict[str, Any]) -> None:
     (get, scan), result = plan["Steps"], {"Tag": plan["Tag"]}
     try:
@@ -185,7 +240,8 @@ def main() -> None:
         for line in sys.stdin:
             plan = json.loads(line)
             run = run_watch if plan["Watch"] else run_snapshot if plan["ReadsSnapshot"] else run_plan
-            threading.Thread(target=run, args=(client, plan)).start()
+            run = run_history if plan["ReadsHistory"] else run
+            threading.Thread(target=run_consumer if plan["Consumer"] else run, args=(client, plan)).start()
 
 
 if __name__ == "__main__":

@@ -15,6 +15,8 @@
 #include <unordered_map>
 #include <utility>
 
+#include "floor.h"
+
 namespace seqkv::internal {
 namespace {
 
@@ -28,6 +30,8 @@ constexpr std::chrono::milliseconds kNextAddressDelay{250};
 // The longest pause of the client's thread in place of a timer that cannot be created.
 constexpr Clock::duration kMaxBlockingDelay = std::chrono::milliseconds(1);
 constexpr std::size_t kReadBufferBytes = 64 << 10;
+// The tag of the read that compares a connection with the floor. Those of calls start at 1.
+constexpr std::int64_t kProbeTag = 0;
 
 struct Endpoint {
   std::string address, host, port;
@@ -110,11 +114,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
  public:
-  Connection(asio::io_context& context, Endpoint endpoint, std::string token, bool is_background)
+  Connection(asio::io_context& context, Endpoint endpoint, std::string token, bool is_background,
+             std::shared_ptr<VersionFloor> floor)
       : context_(context),
         endpoint_(std::move(endpoint)),
         token_(std::move(token)),
         is_background_(is_background),
+        floor_(std::move(floor)),
         socket_(context),
         address_timer_(context) {}
 
@@ -138,8 +144,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
             std::function<void()> on_slow_transfer) {
     std::int64_t tag = ++last_tag_;
     command.Encode(Command().Add("SEQKV.ASYNC", tag), pending_);
-    calls_.emplace(tag, Call{std::move(on_response), asio::steady_timer(context_), timeout, deadline,
-                             GetCallKind(command), std::move(on_slow_transfer)});
+    calls_.emplace(tag,
+                   Call{std::move(on_response), asio::steady_timer(context_), timeout, deadline, GetCallKind(command),
+                        VersionFloor::FindVersionIndex(command), std::move(on_slow_transfer)});
     StartTimer(tag, Clock::now() + timeout);
     if (is_ready_ && !std::exchange(is_writing_, true)) {
       // The commands of the other ready handlers share this write.
@@ -166,6 +173,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     Clock::duration timeout;
     Clock::time_point deadline;
     CallKind kind;
+    std::optional<std::size_t> version_index;
     std::function<void()> on_slow_transfer;
   };
 
@@ -252,9 +260,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void WritePending() {
     writing_.clear();
-    is_writing_ = is_ready_ && !pending_.empty();
+    is_writing_ = is_ready_ && !pending_.empty() && probed_floor_ == 0;
     if (!is_writing_) return;
-    writing_.swap(pending_);
+    if (std::int64_t floor = floor_->GetVersion(); version_ < floor) {
+      probed_floor_ = floor;
+      Command().Add("SEQKV.ASYNC", kProbeTag, "SEQKV.READ", "0").Encode({}, writing_);
+    } else {
+      writing_.swap(pending_);
+      last_written_tag_ = last_tag_;
+    }
     Write();
   }
 
@@ -299,6 +313,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     std::int64_t tag = std::strtoll(reply.elements[0].text.c_str(), nullptr, 10);
     Response response{std::move(reply.elements[1]), {}, false};
+    if (tag == kProbeTag) return HandleProbeReply(response.reply);
     if (response.reply.marker == '-') {
       response.error = DecodeError(response.reply);
       response.may_have_run = response.error->IsOutcomeUnknown() || response.error->reason == "ID_EXPIRED";
@@ -307,8 +322,30 @@ class Connection : public std::enable_shared_from_this<Connection> {
       // A reply that comes after its timeout shows that the node is only slow.
       auto call = calls_.find(tag);
       if (call == calls_.end() || call->second.kind == CallKind::kStore) last_store_answer_time_ = last_input_time_;
+      if (call != calls_.end()) RecordVersion(response.reply, call->second.version_index);
     }
     Finish(tag, std::move(response));
+  }
+
+  void RecordVersion(const Reply& reply, std::optional<std::size_t> index) {
+    if (index) version_ = std::max(version_, floor_->RecordReply(reply, *index));
+  }
+
+  // Sends the commands that have waited for reply, or refuses them.
+  void HandleProbeReply(const Reply& reply) {
+    RecordVersion(reply, 0);
+    if (std::int64_t floor = std::exchange(probed_floor_, 0); version_ < floor) {
+      std::string message = "the cluster is at version " + std::to_string(version_) +
+                            ", but this client has seen version " + std::to_string(floor) +
+                            " of a history that has replaced it";
+      Error error = reply.marker == '-' ? DecodeError(reply) : NewError("STANDBY", message);
+      pending_.clear();
+      // A callback can send further commands.
+      for (std::int64_t last_tag = last_tag_, tag = std::exchange(last_written_tag_, last_tag); tag < last_tag;) {
+        Finish(++tag, {{}, error, false});
+      }
+    }
+    if (!is_writing_) WritePending();
   }
 
   void Finish(std::int64_t tag, Response response) {
@@ -319,6 +356,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Endpoint endpoint_;
   std::string token_;
   bool is_background_;
+  std::shared_ptr<VersionFloor> floor_;
+  // version_ is the highest in the replies. probed_floor_ is 0 unless commands wait for the reply with kProbeTag.
+  std::int64_t version_ = 0, probed_floor_ = 0;
   std::shared_ptr<Lookup> lookup_;
   tcp::socket socket_;
   std::list<tcp::endpoint> untried_addresses_;
@@ -336,7 +376,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Partial input completes no reply.
   Clock::time_point last_store_answer_time_ = last_input_time_, last_partial_input_time_ = last_input_time_;
   std::unordered_map<std::int64_t, Call> calls_;
-  std::int64_t last_tag_ = 0;
+  std::int64_t last_tag_ = 0, last_written_tag_ = 0;
   std::uint64_t partial_input_bytes_ = 0;
 };
 
@@ -364,6 +404,7 @@ class AsioTransport final : public Transport {
   std::unique_ptr<Transport> StartSibling() const override {
     auto sibling = std::make_unique<AsioTransport>(ClientOptions());
     sibling->tls_ = tls_;
+    sibling->floor_ = floor_;
     sibling->token_ = token_;
     sibling->is_background_ = is_background_;
     sibling->endpoints_ = endpoints_;
@@ -396,7 +437,7 @@ class AsioTransport final : public Transport {
     if (!connection || connection->IsClosed()) {
       try {
         connection = std::make_shared<Connection>(context_, endpoints_[connection_index % endpoints_.size()], token_,
-                                                  is_background_);
+                                                  is_background_, floor_);
         connection->Connect(tls_.get());
       } catch (const std::system_error& error) {
         // The first socket or timer makes Asio open its own file descriptors, and it throws if none is free.
@@ -435,6 +476,7 @@ class AsioTransport final : public Transport {
   asio::executor_work_guard<asio::io_context::executor_type> work_{context_.get_executor()};
   std::string token_;
   bool is_background_;
+  std::shared_ptr<VersionFloor> floor_ = std::make_shared<VersionFloor>();
   std::vector<Endpoint> endpoints_;
   std::vector<std::shared_ptr<Connection>> connections_;
   std::list<asio::steady_timer> timers_;

@@ -35,7 +35,8 @@ std::int64_t GetProcessId() {
 
 bool IsRetryable(std::string_view reason, bool outlasts_outage) {
   return reason == "UNAVAILABLE" || reason == "DEADLINE_EXCEEDED" || reason == "CANCELED" ||
-         reason == "OUTCOME_UNKNOWN" || (outlasts_outage && (reason == "OVERLOADED" || reason == "DISK_FULL"));
+         reason == "OUTCOME_UNKNOWN" || reason == "STANDBY" ||
+         (outlasts_outage && (reason == "OVERLOADED" || reason == "DISK_FULL"));
 }
 
 struct NodeSet::Request {

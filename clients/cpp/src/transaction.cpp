@@ -21,8 +21,11 @@ void CheckExpired(const std::shared_ptr<NodeSet>& nodes, const std::shared_ptr<s
   std::vector<std::string> keys;
   for (std::size_t index = offset; index < items->size(); ++index) keys.push_back((*items)[index].key);
   // A fresh read waits for the deletion of expired keys. It gets all, so that one retry is enough.
-  nodes->Call(EncodeRead(keys), [nodes, items, offset, result = std::move(result), on_end,
-                                 keys_per_check](const Response& response) mutable {
+  Command command = EncodeRead(keys);
+  // A node of protocol version 5 refuses KEYS-ONLY, which the smaller chunks do not need.
+  if (keys.size() > kFallbackKeysPerExpiryCheck) command.Add("KEYS-ONLY");
+  nodes->Call(std::move(command), [nodes, items, offset, result = std::move(result), on_end,
+                                   keys_per_check](const Response& response) mutable {
     if (response.error && response.error->reason == "INVALID_ARGUMENT" &&
         items->size() - offset > kFallbackKeysPerExpiryCheck) {
       return CheckExpired(nodes, items, std::move(result), on_end, kFallbackKeysPerExpiryCheck);
@@ -58,6 +61,7 @@ Attempt::Attempt(std::shared_ptr<NodeSet> nodes, const TransactionOptions& optio
     : nodes_(std::move(nodes)), start_time_(start_time), on_end_(std::move(on_end)) {
   if (options.idempotency_key) idempotency_.Add("IDEMPOTENCY-KEY", *options.idempotency_key);
   if (options.idempotency_ttl) idempotency_.Add("IDEMPOTENCY-TTL", std::int64_t{options.idempotency_ttl->count()});
+  if (!options.label.empty()) label_.Add("LABEL", options.label);
 }
 
 Attempt::~Attempt() {
@@ -139,7 +143,7 @@ void Attempt::Commit() {
 
 Command Attempt::BuildCommit() const {
   Command command;
-  command.Add("SEQKV.COMMIT", id_, idempotency_, reads_, conditions_, script_);
+  command.Add("SEQKV.COMMIT", id_, idempotency_, label_, reads_, conditions_, script_);
   mutations_.EncodeAll(command);
   if (read_version_) command.Add("READ-VERSION", *read_version_);
   return command;

@@ -45,7 +45,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   std::atomic<bool> is_reading_ = false, is_closed_ = false;
   std::string id_;
   std::optional<std::int64_t> read_version_;
-  Command idempotency_, reads_, conditions_, script_;
+  Command idempotency_, label_, reads_, conditions_, script_;
   MutationList mutations_;
   std::unordered_set<std::string> read_keys_;
   bool has_add_ = false;

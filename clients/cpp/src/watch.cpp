@@ -1,3 +1,5 @@
+#include "watch.h"
+
 #include <stdexcept>
 #include <utility>
 
@@ -11,8 +13,6 @@ using internal::Command;
 using internal::NodeSet;
 using internal::Reply;
 
-constexpr std::chrono::milliseconds kRetryDelay{250};
-
 Change DecodeChange(Reply& reply) {
   Change change;
   const std::string& kind = reply.elements.at(0).text;
@@ -20,19 +20,27 @@ Change DecodeChange(Reply& reply) {
   change.key = std::move(reply.elements.at(1).text);
   (change.kind == ChangeKind::kDeleteRange ? change.end : change.value) = std::move(reply.elements.at(2).text);
   change.expire_time_microseconds = reply.elements.at(3).number;
+  if (reply.elements.size() > 4) {
+    std::vector<Reply>& previous = reply.elements[4].elements;
+    change.previous = {change.key, previous.at(0).TakeOptionalText(), previous.at(1).number, previous.at(2).number};
+  }
   return change;
 }
 
-// Throws std::out_of_range unless reply is a list of events.
-std::vector<Event> DecodeEvents(Reply& reply) {
+}  // namespace
+
+std::vector<Event> internal::DecodeEvents(Reply& reply) {
   std::vector<Event> events;
   for (Reply& element : reply.elements) {
     std::vector<Reply>& fields = element.elements;
     events.push_back({fields.at(0).number, std::move(fields.at(1).text), fields.at(2).number, {}});
     for (Reply& change : fields.at(3).elements) events.back().changes.push_back(DecodeChange(change));
+    if (fields.size() > 4) events.back().label = std::move(fields[4].text);
   }
   return events;
 }
+
+namespace {
 
 // The polls of one watch. The client's thread ends before its NodeSet is destroyed.
 struct Poller : std::enable_shared_from_this<Poller> {
@@ -47,6 +55,8 @@ struct Poller : std::enable_shared_from_this<Poller> {
     Command command;
     command.Add("SEQKV.WATCH", "PREFIX", options.prefix, "RANGE", options.range.start, options.range.end);
     if (options.after_version) command.Add("AFTER", *options.after_version);
+    if (options.previous_values) command.Add("WITHPREVIOUS");
+    if (options.labels) command.Add("WITHLABELS");
     nodes->CallSlowCommand(std::move(command), [self = shared_from_this()](internal::Response response) {
       self->HandleResponse(response);
     });
@@ -54,13 +64,13 @@ struct Poller : std::enable_shared_from_this<Poller> {
 
   void HandleResponse(internal::Response& response) {
     if (response.error && internal::IsRetryable(response.error->reason, true)) {
-      return nodes->GetTransport().PostAfter(kRetryDelay, [self = shared_from_this()] { self->Poll(); });
+      return nodes->GetTransport().PostAfter(internal::kPollRetryDelay, [self = shared_from_this()] { self->Poll(); });
     }
     std::optional<std::int64_t> start_version = std::exchange(start, std::nullopt);
     if (response.error) return on_error(std::move(*response.error));
     std::vector<Event> events;
     try {
-      events = DecodeEvents(response.reply);
+      events = internal::DecodeEvents(response.reply);
     } catch (const std::out_of_range& error) {
       return on_error({"MALFORMED", error.what(), {}});
     }

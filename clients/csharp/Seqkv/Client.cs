@@ -34,6 +34,8 @@ namespace Seqkv
         public Bytes? IdempotencyKey { get; set; }
         /// <summary>The idempotency key expires this long after the commit.</summary>
         public TimeSpan? IdempotencyTtl { get; set; }
+        /// <summary>Up to 128 bytes of text that watches and the history show.</summary>
+        public string? Label { get; set; }
         /// <summary>0 means no limit.</summary>
         public int MaxAttempts { get; set; }
         /// <summary>How long after the first lost attempt another may start, or Timeout.InfiniteTimeSpan.</summary>
@@ -115,6 +117,42 @@ namespace Seqkv
         public IAsyncEnumerable<WatchEvent> WatchAsync(
             WatchOptions options, CancellationToken cancellation = default) =>
             Watch.StartPolling(nodes, options, cancellation);
+
+        /// <summary>
+        /// Returns one page of the archived transactions that changed a key or a range, newest first. The archive is a
+        /// few seconds behind the cluster. The reason of its exception is INCOMPATIBLE if the node has no archive.
+        /// </summary>
+        public async Task<HistoryPage> ReadHistoryAsync(
+            HistoryOptions options, CancellationToken cancellation = default) =>
+            new(await History.FetchPageAsync(nodes, options.BuildCommand(), cancellation).ConfigureAwait(false));
+
+        /// <summary>
+        /// Yields the items that a range had in the past. The reason of its exception is HISTORY_TRUNCATED if the
+        /// archive no longer has that state, and SNAPSHOT_UNKNOWN if it does not have it yet.
+        /// </summary>
+        public IAsyncEnumerable<Item> ScanAsOfAsync(
+            ScanAsOfOptions options, CancellationToken cancellation = default) =>
+            History.ScanRowsAsync(nodes, options, cancellation);
+
+        /// <summary>
+        /// Creates a named consumer, whose position is stored in the cluster. One that exists with the same Prefix and
+        /// PreviousValues keeps its position.
+        /// </summary>
+        public async Task CreateConsumerAsync(
+            string name, ConsumerOptions options, CancellationToken cancellation = default) =>
+            (await nodes.CallAsync(options.BuildCommand(name), cancellation,
+                minTimeoutSeconds: NodeSet.SlowAttemptTimeoutSeconds).ConfigureAwait(false)).GetReplyOrThrow();
+
+        /// <summary>
+        /// Makes the caller a member of a consumer until it is canceled or function throws. The members divide the keys
+        /// among them, and take over from one that has died. It passes the changes to function, in version order for
+        /// each key, and commits its writes together with the position, so they take effect exactly once. function can
+        /// get the same changes again, so its other effects happen at least once.
+        /// </summary>
+        public Task RunConsumerAsync(
+            string name, Func<Transaction, IReadOnlyList<WatchEvent>, Task> function, MemberOptions? options = null,
+            CancellationToken cancellation = default) =>
+            Consumer.RunMemberAsync(this, nodes, name, function, options ?? new MemberOptions(), cancellation);
 
         private async Task<Outcome?> QueryOutcomeAsync(
             string name, string transactionId, CancellationToken cancellation)

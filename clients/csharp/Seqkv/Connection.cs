@@ -32,9 +32,12 @@ namespace Seqkv
     {
         // A timeout closes a connection that has been silent for this long. A slow node keeps its other calls.
         private static readonly TimeSpan SilenceTimeout = TimeSpan.FromSeconds(3);
+        // The tag of the read that compares the connection with the floor. Those of calls start at 1.
+        private const long ProbeTag = 0;
 
         private readonly Uri address;
         private readonly ClientOptions options;
+        private readonly VersionFloor floor;
         private readonly TaskCompletionSource<bool> closed = new(TaskCreationOptions.RunContinuationsAsynchronously);
 
         // calls is also the lock of the fields below it. The AsyncState of each task is its Command.
@@ -49,11 +52,13 @@ namespace Seqkv
         private Stream? stream;
         private SeqkvException? closeError;
         private bool isWriting;
-        private long lastTag, partialInputBytes;
+        private long lastTag, lastWrittenTag, partialInputBytes;
+        // version is the highest in the replies. probedFloor is 0 unless commands wait for the reply with ProbeTag.
+        private long version, probedFloor;
 
-        public Connection(Uri address, ClientOptions options)
+        public Connection(Uri address, ClientOptions options, VersionFloor floor)
         {
-            (this.address, this.options) = (address, options);
+            (this.address, this.options, this.floor) = (address, options, floor);
             _ = Task.Run(ReceiveRepliesAsync);
         }
 
@@ -168,9 +173,15 @@ namespace Seqkv
                     writing.Clear();
                     lock (calls)
                     {
-                        isWriting = pending.WrittenCount > 0;
+                        isWriting = pending.WrittenCount > 0 && probedFloor == 0;
                         if (!isWriting) return;
-                        (writing, pending) = (pending, writing);
+                        if (version < floor.Version)
+                        {
+                            probedFloor = floor.Version;
+                            new Command().Add("SEQKV.READ").Add(0)
+                                .Encode(new Command().Add("SEQKV.ASYNC").Add(ProbeTag), writing);
+                        }
+                        else (writing, pending, lastWrittenTag) = (pending, writing, lastTag);
                     }
                     await output.WriteAsync(writing.WrittenMemory).ConfigureAwait(false);
                 }
@@ -230,13 +241,32 @@ namespace Seqkv
             lock (calls)
             {
                 silence.Restart();
+                if (tag == ProbeTag)
+                {
+                    HandleProbeReply(tagged[1], error);
+                    return;
+                }
                 if (error == null) answerAge.Restart();
                 // A reply that comes after its timeout shows that the node is only slow.
                 bool isFromStore = !calls.TryGetValue(tag, out TaskCompletionSource<Response> call) || NeedsStore(call);
                 if (error == null && isFromStore) storeAnswerAge.Restart();
+                if (call != null) version = Math.Max(version, floor.RecordReply(GetCommandName(call), tagged[1]));
                 Finish(tag, error == null
                     ? new Response(tagged[1]) : new Response(error, error.Reason is "OUTCOME_UNKNOWN" or "ID_EXPIRED"));
             }
+        }
+
+        /// <summary>Sends the commands that have waited for reply, or refuses them.</summary>
+        private void HandleProbeReply(Reply reply, SeqkvException? error)
+        {
+            version = Math.Max(version, floor.RecordReply("SEQKV.READ", reply));
+            if ((error ?? VersionFloor.CheckVersion(version, probedFloor)) is SeqkvException refusal)
+            {
+                pending.Clear();
+                while (lastWrittenTag < lastTag) Finish(++lastWrittenTag, new Response(refusal, false));
+            }
+            probedFloor = 0;
+            StartWriting();
         }
     }
 }

@@ -51,6 +51,7 @@ namespace Seqkv
         /// <summary>For each endpoint, the Stopwatch timestamp before which it gets no hedge.</summary>
         public long[] HedgeResumeTimes { get; }
         public VersionReader VersionReader { get; }
+        public VersionFloor Floor { get; } = new VersionFloor();
 
         private Uri ParseEndpoint(string endpoint)
         {
@@ -89,7 +90,7 @@ namespace Seqkv
                 if (isDisposed) return null;
                 if (connections[index]?.IsClosed != false)
                 {
-                    connections[index] = new Connection(addresses[index % addresses.Length], options);
+                    connections[index] = new Connection(addresses[index % addresses.Length], options, Floor);
                 }
                 return connections[index];
             }
@@ -225,7 +226,7 @@ namespace Seqkv
         }
 
         public static bool IsRetryable(string reason, bool outlastsOutage) =>
-            reason is "UNAVAILABLE" or "DEADLINE_EXCEEDED" or "CANCELED" or "OUTCOME_UNKNOWN" ||
+            reason is "UNAVAILABLE" or "DEADLINE_EXCEEDED" or "CANCELED" or "OUTCOME_UNKNOWN" or "STANDBY" ||
             (outlastsOutage && reason is "OVERLOADED" or "DISK_FULL");
     }
 }

@@ -25,6 +25,7 @@ namespace Seqkv
         private List<(Bytes Key, long Version)>? expiredKeys;
         private readonly CancellationToken cancellation;
         private readonly Command idempotency = new(), reads = new(), conditions = new(), script = new();
+        private readonly Command label = new();
         private readonly MutationList mutations = new();
         private readonly HashSet<Bytes> readKeys = new();
         private bool hasAdd, isReading;
@@ -39,6 +40,7 @@ namespace Seqkv
             (this.nodes, this.startTimestamp, this.cancellation) = (nodes, startTimestamp, cancellation);
             if (options.IdempotencyKey is Bytes key) idempotency.Add("IDEMPOTENCY-KEY").Add(key);
             if (options.IdempotencyTtl is TimeSpan ttl) idempotency.Add("IDEMPOTENCY-TTL").Add(GetMilliseconds(ttl));
+            if (!string.IsNullOrEmpty(options.Label)) label.Add("LABEL").Add(options.Label);
         }
 
         /// <summary>The ID under which this attempt commits. The first read sets it.</summary>
@@ -234,6 +236,8 @@ namespace Seqkv
                 // A fresh read waits for the deletion of expired keys. It gets all, so that one retry is enough.
                 var command = new Command().Add("SEQKV.READ").Add(count);
                 for (int index = 0; index < count; index++) command.Add(expiredKeys[offset + index].Key);
+                // A node of protocol version 5 refuses KEYS-ONLY, which the smaller chunks do not need.
+                if (count > FallbackKeysPerExpiryCheck) command.Add("KEYS-ONLY");
                 Response response = await nodes.CallAsync(command, cancellation).ConfigureAwait(false);
                 if (response.Error?.Reason == "INVALID_ARGUMENT" && count > FallbackKeysPerExpiryCheck)
                 {
@@ -295,7 +299,8 @@ namespace Seqkv
             if (!NeedsCommit) return new Outcome(ReadVersion ?? 0);
             Id ??= (await nodes.CallAsync(new Command().Add("SEQKV.NEWID"), cancellation).ConfigureAwait(false))
                 .GetReplyOrThrow().Text;
-            var commit = new Command().Add("SEQKV.COMMIT").Add(Id).Add(idempotency).Add(conditions).Add(script);
+            var commit = new Command().Add("SEQKV.COMMIT").Add(Id).Add(idempotency).Add(label)
+                .Add(conditions).Add(script);
             mutations.EncodeAll(commit);
             if (ReadVersion is long version) commit.Add("READ-VERSION").Add(version).Add(reads);
             try

@@ -93,13 +93,15 @@ namespace Seqkv
             try
             {
                 connection ??= new BlockingConnection(address, round, options);
+                long floor = nodes.Floor.Version;
                 Reply reply = connection.Call(new Command().Add("SEQKV.READ").Add(0));
                 lock (idleConnections)
                 {
                     idleConnections.Add(connection);
                     CloseSurplusConnections();
                 }
-                return new Response(reply);
+                SeqkvException? refusal = VersionFloor.CheckVersion(reply[0].Number, floor);
+                return refusal == null ? new Response(reply) : new Response(refusal, false);
             }
             catch (Exception error)
             {

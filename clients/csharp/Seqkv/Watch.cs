@@ -22,6 +22,10 @@ namespace Seqkv
         /// version within 5 s, the enumeration throws.
         /// </summary>
         public long? AfterVersion { get; set; }
+        /// <summary>Sets Change.Previous.</summary>
+        public bool PreviousValues { get; set; }
+        /// <summary>Sets WatchEvent.Label.</summary>
+        public bool Labels { get; set; }
     }
 
     public enum ChangeKind { Put, Delete, DeleteRange }
@@ -40,6 +44,7 @@ namespace Seqkv
             (Key, ExpireTimeMicroseconds) = (reply[1].Bytes, reply[3].Number);
             if (Kind == ChangeKind.DeleteRange) End = reply[2].Bytes;
             else Value = reply[2].Bytes;
+            if (reply.Elements.Length > 4) Previous = new Item(Key, reply[4][0], reply[4][1], reply[4][2].Number);
         }
 
         public ChangeKind Kind { get; }
@@ -47,6 +52,8 @@ namespace Seqkv
         public Bytes Value { get; }
         public Bytes End { get; }
         public long ExpireTimeMicroseconds { get; }
+        /// <summary>The key just before the change. Null unless it was requested and is known.</summary>
+        public Item? Previous { get; }
     }
 
     /// <summary>A committed transaction, or without changes a mark that all through Version has arrived.</summary>
@@ -56,6 +63,7 @@ namespace Seqkv
         {
             (Version, TransactionId, CommitTimeMicroseconds) = (reply[0].Number, reply[1].Text, reply[2].Number);
             Changes = reply[3].Elements.Select(change => new Change(change)).ToArray();
+            if (reply.Elements.Length > 4) Label = reply[4].Text;
         }
 
         internal WatchEvent(long version) => (Version, TransactionId, Changes) = (version, "", Array.Empty<Change>());
@@ -65,11 +73,12 @@ namespace Seqkv
         public string TransactionId { get; }
         public long CommitTimeMicroseconds { get; }
         public IReadOnlyList<Change> Changes { get; }
+        public string Label { get; } = "";
     }
 
     internal static class Watch
     {
-        private static readonly TimeSpan RetryDelay = TimeSpan.FromMilliseconds(250);
+        public static readonly TimeSpan RetryDelay = TimeSpan.FromMilliseconds(250);
 
         /// <summary>Unlike the body of an iterator, this runs before the first MoveNextAsync.</summary>
         public static IAsyncEnumerable<WatchEvent> StartPolling(
@@ -95,6 +104,8 @@ namespace Seqkv
             }
             Command range = new Command().Add("SEQKV.WATCH")
                 .Add("PREFIX").Add(options.Prefix).Add("RANGE").Add(options.Start).Add(options.End);
+            if (options.PreviousValues) range.Add("WITHPREVIOUS");
+            if (options.Labels) range.Add("WITHLABELS");
             for (long? version = options.AfterVersion; ;)
             {
                 Command command = new Command().Add(range);

@@ -9,7 +9,7 @@ const RESEND_DELAY_MS = 100;
 const MAX_RESPONSE_BYTES = 48 << 20;
 
 /** These reasons prove that the one request they answer was not enqueued. */
-const REFUSAL_REASONS = new Set(["INVALID_ARGUMENT", "ID_REUSED", "OVERLOADED", "DISK_FULL", "UNAUTHENTICATED", "PERMISSION_DENIED"]);
+const REFUSAL_REASONS = new Set(["INVALID_ARGUMENT", "ID_REUSED", "OVERLOADED", "DISK_FULL", "STANDBY", "UNAUTHENTICATED", "PERMISSION_DENIED"]);
 
 /** The transaction may or may not have committed. Repeat the operation with the same idempotency key. */
 export class OutcomeUnknownError extends Error {

@@ -368,7 +368,9 @@ type ReadRequest struct {
 	// Read from a snapshot that CreateSnapshot returned.
 	SnapshotId *string `protobuf:"bytes,10,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
 	// Yield to the requests without it, as a job should.
-	Background    bool `protobuf:"varint,11,opt,name=background,proto3" json:"background,omitempty"`
+	Background bool `protobuf:"varint,11,opt,name=background,proto3" json:"background,omitempty"`
+	// Leave Entry.value empty. The size of the values then has no limit.
+	KeysOnly      bool `protobuf:"varint,20,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +429,13 @@ func (x *ReadRequest) GetSnapshotId() string {
 func (x *ReadRequest) GetBackground() bool {
 	if x != nil {
 		return x.Background
+	}
+	return false
+}
+
+func (x *ReadRequest) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
 	}
 	return false
 }
@@ -517,7 +526,9 @@ type ScanRequest struct {
 	// Read from a snapshot that CreateSnapshot returned.
 	SnapshotId *string `protobuf:"bytes,10,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
 	// Yield to the requests without it, as a job should.
-	Background    bool `protobuf:"varint,11,opt,name=background,proto3" json:"background,omitempty"`
+	Background bool `protobuf:"varint,11,opt,name=background,proto3" json:"background,omitempty"`
+	// Leave Entry.value empty.
+	KeysOnly      bool `protobuf:"varint,20,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +615,13 @@ func (x *ScanRequest) GetSnapshotId() string {
 func (x *ScanRequest) GetBackground() bool {
 	if x != nil {
 		return x.Background
+	}
+	return false
+}
+
+func (x *ScanRequest) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
 	}
 	return false
 }
@@ -1381,7 +1399,9 @@ type CommitRequest struct {
 	Background bool `protobuf:"varint,11,opt,name=background,proto3" json:"background,omitempty"`
 	// This is no retry after a conflict. A node then refuses it for an overloaded key by itself, which leaves more of that
 	// key's capacity to the others. It is not part of the content either.
-	FirstAttempt  bool `protobuf:"varint,12,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
+	FirstAttempt bool `protobuf:"varint,12,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
+	// Up to 128 bytes that watches and the history show. It is not part of the content either.
+	Label         string `protobuf:"bytes,13,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1484,6 +1504,13 @@ func (x *CommitRequest) GetFirstAttempt() bool {
 		return x.FirstAttempt
 	}
 	return false
+}
+
+func (x *CommitRequest) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
 }
 
 type CommitResponse struct {
@@ -2256,8 +2283,14 @@ type ClusterStatus struct {
 	Stores         []*ClusterStatus_Store       `protobuf:"bytes,11,rep,name=stores,proto3" json:"stores,omitempty"`
 	NodeVersions   []*ClusterStatus_NodeVersion `protobuf:"bytes,12,rep,name=node_versions,json=nodeVersions,proto3" json:"node_versions,omitempty"`
 	// The keys that conflict most.
-	HotKeys       []*ClusterStatus_HotKey `protobuf:"bytes,13,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
-	Warnings      []string                `protobuf:"bytes,14,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	HotKeys  []*ClusterStatus_HotKey `protobuf:"bytes,13,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
+	Warnings []string                `protobuf:"bytes,14,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Absent without a sequencer, and in its first second.
+	Throughput *ClusterStatus_Throughput `protobuf:"bytes,15,opt,name=throughput,proto3" json:"throughput,omitempty"`
+	// Absent unless an archiver has ever reported to the cluster.
+	Archive *ClusterStatus_Archive `protobuf:"bytes,16,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Absent unless the cluster has ever been part of a pair.
+	Pair          *ClusterStatus_Pair `protobuf:"bytes,17,opt,name=pair,proto3" json:"pair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2386,6 +2419,27 @@ func (x *ClusterStatus) GetHotKeys() []*ClusterStatus_HotKey {
 func (x *ClusterStatus) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetThroughput() *ClusterStatus_Throughput {
+	if x != nil {
+		return x.Throughput
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetArchive() *ClusterStatus_Archive {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetPair() *ClusterStatus_Pair {
+	if x != nil {
+		return x.Pair
 	}
 	return nil
 }
@@ -2623,9 +2677,11 @@ type WatchRequest struct {
 	// Exclusive. Empty means no upper bound.
 	End []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	// The last version that the client has seen. Without it, the watch starts at the current version.
-	AfterVersion  *uint64 `protobuf:"varint,4,opt,name=after_version,json=afterVersion,proto3,oneof" json:"after_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterVersion *uint64 `protobuf:"varint,4,opt,name=after_version,json=afterVersion,proto3,oneof" json:"after_version,omitempty"`
+	// Set Change.previous. The cluster records previous values from the first such request for a range on.
+	PreviousValues bool `protobuf:"varint,5,opt,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -2686,6 +2742,13 @@ func (x *WatchRequest) GetAfterVersion() uint64 {
 	return 0
 }
 
+func (x *WatchRequest) GetPreviousValues() bool {
+	if x != nil {
+		return x.PreviousValues
+	}
+	return false
+}
+
 // A committed transaction with its changes in the watched range. Without changes it is a progress mark:
 // the stream has delivered everything through version. The first message is such a mark.
 type WatchResponse struct {
@@ -2696,6 +2759,8 @@ type WatchResponse struct {
 	CommitTime    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// In mutation order. An add appears as the put of its result.
 	Changes []*Change `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// That of the CommitRequest.
+	Label string `protobuf:"bytes,5,opt,name=label,proto3" json:"label,omitempty"`
 	// commit_time minus the expiry clock, from which a ttl counts.
 	ExpiryClockLagMicroseconds int64 `protobuf:"varint,15,opt,name=expiry_clock_lag_microseconds,json=expiryClockLagMicroseconds,proto3" json:"expiry_clock_lag_microseconds,omitempty"`
 	unknownFields              protoimpl.UnknownFields
@@ -2760,6 +2825,13 @@ func (x *WatchResponse) GetChanges() []*Change {
 	return nil
 }
 
+func (x *WatchResponse) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
 func (x *WatchResponse) GetExpiryClockLagMicroseconds() int64 {
 	if x != nil {
 		return x.ExpiryClockLagMicroseconds
@@ -2776,7 +2848,9 @@ type Change struct {
 	Start   []byte                 `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
 	End     []byte                 `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
 	// The deadline of a put. Absent if it has none.
-	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	ExpireTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	// Absent unless it was requested and is known.
+	Previous      *PreviousValue `protobuf:"bytes,7,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2853,6 +2927,1118 @@ func (x *Change) GetExpireTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Change) GetPrevious() *PreviousValue {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+// The state of a key just before a change.
+type PreviousValue struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Exists bool                   `protobuf:"varint,1,opt,name=exists,proto3" json:"exists,omitempty"`
+	Value  []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// The commit that wrote value.
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreviousValue) Reset() {
+	*x = PreviousValue{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreviousValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreviousValue) ProtoMessage() {}
+
+func (x *PreviousValue) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreviousValue.ProtoReflect.Descriptor instead.
+func (*PreviousValue) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *PreviousValue) GetExists() bool {
+	if x != nil {
+		return x.Exists
+	}
+	return false
+}
+
+func (x *PreviousValue) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *PreviousValue) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PreviousValue) GetExpireTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return nil
+}
+
+type CreateConsumerRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 64 letters, digits, dots, dashes and underscores.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Up to 512 bytes. Empty selects all keys.
+	Prefix []byte `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The first position. Without it, that is the current version.
+	AfterVersion *uint64 `protobuf:"varint,3,opt,name=after_version,json=afterVersion,proto3,oneof" json:"after_version,omitempty"`
+	// Set Change.previous.
+	PreviousValues bool `protobuf:"varint,4,opt,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CreateConsumerRequest) Reset() {
+	*x = CreateConsumerRequest{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateConsumerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateConsumerRequest) ProtoMessage() {}
+
+func (x *CreateConsumerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateConsumerRequest.ProtoReflect.Descriptor instead.
+func (*CreateConsumerRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *CreateConsumerRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CreateConsumerRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *CreateConsumerRequest) GetAfterVersion() uint64 {
+	if x != nil && x.AfterVersion != nil {
+		return *x.AfterVersion
+	}
+	return 0
+}
+
+func (x *CreateConsumerRequest) GetPreviousValues() bool {
+	if x != nil {
+		return x.PreviousValues
+	}
+	return false
+}
+
+type CreateConsumerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateConsumerResponse) Reset() {
+	*x = CreateConsumerResponse{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateConsumerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateConsumerResponse) ProtoMessage() {}
+
+func (x *CreateConsumerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateConsumerResponse.ProtoReflect.Descriptor instead.
+func (*CreateConsumerResponse) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{41}
+}
+
+type DeleteConsumerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteConsumerRequest) Reset() {
+	*x = DeleteConsumerRequest{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteConsumerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteConsumerRequest) ProtoMessage() {}
+
+func (x *DeleteConsumerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteConsumerRequest.ProtoReflect.Descriptor instead.
+func (*DeleteConsumerRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *DeleteConsumerRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type DeleteConsumerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteConsumerResponse) Reset() {
+	*x = DeleteConsumerResponse{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteConsumerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteConsumerResponse) ProtoMessage() {}
+
+func (x *DeleteConsumerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteConsumerResponse.ProtoReflect.Descriptor instead.
+func (*DeleteConsumerResponse) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{43}
+}
+
+type ListConsumersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Selects one consumer. Empty selects all.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListConsumersRequest) Reset() {
+	*x = ListConsumersRequest{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListConsumersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListConsumersRequest) ProtoMessage() {}
+
+func (x *ListConsumersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListConsumersRequest.ProtoReflect.Descriptor instead.
+func (*ListConsumersRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *ListConsumersRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ListConsumersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Consumers     []*Consumer            `protobuf:"bytes,1,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListConsumersResponse) Reset() {
+	*x = ListConsumersResponse{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListConsumersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListConsumersResponse) ProtoMessage() {}
+
+func (x *ListConsumersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListConsumersResponse.ProtoReflect.Descriptor instead.
+func (*ListConsumersResponse) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *ListConsumersResponse) GetConsumers() []*Consumer {
+	if x != nil {
+		return x.Consumers
+	}
+	return nil
+}
+
+type Consumer struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Prefix         []byte                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	PreviousValues bool                   `protobuf:"varint,3,opt,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
+	// The changes of all keys are committed through this version.
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// The later commits of the cluster, and the age of version. Both are zero while all members wait for changes.
+	LagVersions uint64               `protobuf:"varint,5,opt,name=lag_versions,json=lagVersions,proto3" json:"lag_versions,omitempty"`
+	Lag         *durationpb.Duration `protobuf:"bytes,6,opt,name=lag,proto3" json:"lag,omitempty"`
+	// The members whose lease has not ended.
+	Members       []string `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Consumer) Reset() {
+	*x = Consumer{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Consumer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Consumer) ProtoMessage() {}
+
+func (x *Consumer) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
+func (*Consumer) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *Consumer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Consumer) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *Consumer) GetPreviousValues() bool {
+	if x != nil {
+		return x.PreviousValues
+	}
+	return false
+}
+
+func (x *Consumer) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Consumer) GetLagVersions() uint64 {
+	if x != nil {
+		return x.LagVersions
+	}
+	return 0
+}
+
+func (x *Consumer) GetLag() *durationpb.Duration {
+	if x != nil {
+		return x.Lag
+	}
+	return nil
+}
+
+func (x *Consumer) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+type ConsumeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Identifies the caller among those that share the consumer. It has the form of a name.
+	Member string `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
+	// Up to 100,000. Zero means 1,000.
+	MaxChanges int32 `protobuf:"varint,3,opt,name=max_changes,json=maxChanges,proto3" json:"max_changes,omitempty"`
+	// The time without a call after which other members take over: 3 s to 1 hour. The default is 10 s.
+	Lease *durationpb.Duration `protobuf:"bytes,4,opt,name=lease,proto3" json:"lease,omitempty"`
+	// Give the keys of the member to the others, and return no changes.
+	Leave         bool `protobuf:"varint,5,opt,name=leave,proto3" json:"leave,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsumeRequest) Reset() {
+	*x = ConsumeRequest{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsumeRequest) ProtoMessage() {}
+
+func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsumeRequest.ProtoReflect.Descriptor instead.
+func (*ConsumeRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *ConsumeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ConsumeRequest) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *ConsumeRequest) GetMaxChanges() int32 {
+	if x != nil {
+		return x.MaxChanges
+	}
+	return 0
+}
+
+func (x *ConsumeRequest) GetLease() *durationpb.Duration {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *ConsumeRequest) GetLeave() bool {
+	if x != nil {
+		return x.Leave
+	}
+	return false
+}
+
+type ConsumeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In version order, with only the changes of the member's keys.
+	Events []*WatchResponse `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	// Present if there are events.
+	Checkpoint    *Checkpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsumeResponse) Reset() {
+	*x = ConsumeResponse{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsumeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsumeResponse) ProtoMessage() {}
+
+func (x *ConsumeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsumeResponse.ProtoReflect.Descriptor instead.
+func (*ConsumeResponse) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *ConsumeResponse) GetEvents() []*WatchResponse {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *ConsumeResponse) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+// To move the position past the events, commit the condition {key, version} and the put {key, value}, with or without
+// other mutations. The condition fails if the events have been committed, or have passed to another member.
+type Checkpoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checkpoint) Reset() {
+	*x = Checkpoint{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checkpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checkpoint) ProtoMessage() {}
+
+func (x *Checkpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
+func (*Checkpoint) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *Checkpoint) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+type HistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// key, prefix, and start with end exclude each other.
+	Key    []byte `protobuf:"bytes,1,opt,name=key,proto3,oneof" json:"key,omitempty"`
+	Prefix []byte `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Start  []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	// Exclusive. Empty means no upper bound.
+	End []byte `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	// Inclusive. Zero means no bound.
+	MinVersion uint64 `protobuf:"varint,5,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	MaxVersion uint64 `protobuf:"varint,6,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	// Inclusive commit times.
+	Since *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=since,proto3" json:"since,omitempty"`
+	Until *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=until,proto3" json:"until,omitempty"`
+	// Maximum number of transactions, up to 1,000. Zero means 100.
+	Limit       int32 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
+	OldestFirst bool  `protobuf:"varint,10,opt,name=oldest_first,json=oldestFirst,proto3" json:"oldest_first,omitempty"`
+	// Saves the lookup of the previous values, which is most of the work for a wide range.
+	OmitPrevious bool `protobuf:"varint,11,opt,name=omit_previous,json=omitPrevious,proto3" json:"omit_previous,omitempty"`
+	// That of the previous page. The other fields stay the same.
+	ContinueVersion uint64 `protobuf:"varint,12,opt,name=continue_version,json=continueVersion,proto3" json:"continue_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *HistoryRequest) Reset() {
+	*x = HistoryRequest{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRequest) ProtoMessage() {}
+
+func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
+func (*HistoryRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *HistoryRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *HistoryRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *HistoryRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *HistoryRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *HistoryRequest) GetMinVersion() uint64 {
+	if x != nil {
+		return x.MinVersion
+	}
+	return 0
+}
+
+func (x *HistoryRequest) GetMaxVersion() uint64 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
+}
+
+func (x *HistoryRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *HistoryRequest) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *HistoryRequest) GetLimit() int32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *HistoryRequest) GetOldestFirst() bool {
+	if x != nil {
+		return x.OldestFirst
+	}
+	return false
+}
+
+func (x *HistoryRequest) GetOmitPrevious() bool {
+	if x != nil {
+		return x.OmitPrevious
+	}
+	return false
+}
+
+func (x *HistoryRequest) GetContinueVersion() uint64 {
+	if x != nil {
+		return x.ContinueVersion
+	}
+	return 0
+}
+
+type HistoryEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The transaction, with its changes in the requested range. A change lacks previous if the archive does not have that,
+	// or if the response would exceed 5 MiB. A range delete follows a delete of each key that it removed, and lacks
+	// previous if those are incomplete.
+	Event *WatchResponse `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
+	// What it wrote or deleted outside the requested range, as far as the token may read that.
+	OtherKeys     [][]byte `protobuf:"bytes,2,rep,name=other_keys,json=otherKeys,proto3" json:"other_keys,omitempty"`
+	OtherRanges   []*Range `protobuf:"bytes,3,rep,name=other_ranges,json=otherRanges,proto3" json:"other_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryEntry) Reset() {
+	*x = HistoryEntry{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryEntry) ProtoMessage() {}
+
+func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
+func (*HistoryEntry) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *HistoryEntry) GetEvent() *WatchResponse {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *HistoryEntry) GetOtherKeys() [][]byte {
+	if x != nil {
+		return x.OtherKeys
+	}
+	return nil
+}
+
+func (x *HistoryEntry) GetOtherRanges() []*Range {
+	if x != nil {
+		return x.OtherRanges
+	}
+	return nil
+}
+
+type HistoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They may be fewer than limit, or none, although there is a next page.
+	Entries []*HistoryEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Selects the next page. Zero after the last.
+	ContinueVersion uint64 `protobuf:"varint,2,opt,name=continue_version,json=continueVersion,proto3" json:"continue_version,omitempty"`
+	// The archive has the commits after start_version through end_version.
+	StartVersion uint64                 `protobuf:"varint,3,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
+	StartTime    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndVersion   uint64                 `protobuf:"varint,5,opt,name=end_version,json=endVersion,proto3" json:"end_version,omitempty"`
+	EndTime      *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	// Unless they are zero: requested versions between this page and the next that the archive has lost.
+	FirstMissingVersion uint64 `protobuf:"varint,7,opt,name=first_missing_version,json=firstMissingVersion,proto3" json:"first_missing_version,omitempty"`
+	LastMissingVersion  uint64 `protobuf:"varint,8,opt,name=last_missing_version,json=lastMissingVersion,proto3" json:"last_missing_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *HistoryResponse) Reset() {
+	*x = HistoryResponse{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryResponse) ProtoMessage() {}
+
+func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
+func (*HistoryResponse) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *HistoryResponse) GetEntries() []*HistoryEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *HistoryResponse) GetContinueVersion() uint64 {
+	if x != nil {
+		return x.ContinueVersion
+	}
+	return 0
+}
+
+func (x *HistoryResponse) GetStartVersion() uint64 {
+	if x != nil {
+		return x.StartVersion
+	}
+	return 0
+}
+
+func (x *HistoryResponse) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *HistoryResponse) GetEndVersion() uint64 {
+	if x != nil {
+		return x.EndVersion
+	}
+	return 0
+}
+
+func (x *HistoryResponse) GetEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndTime
+	}
+	return nil
+}
+
+func (x *HistoryResponse) GetFirstMissingVersion() uint64 {
+	if x != nil {
+		return x.FirstMissingVersion
+	}
+	return 0
+}
+
+func (x *HistoryResponse) GetLastMissingVersion() uint64 {
+	if x != nil {
+		return x.LastMissingVersion
+	}
+	return 0
+}
+
+type ScanAsOfRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Selects the keys that start with prefix. Excludes start and end.
+	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Start  []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	// Exclusive. Empty means no upper bound.
+	End []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// Exactly one of these selects the state after the last commit up to it.
+	Version *uint64                `protobuf:"varint,4,opt,name=version,proto3,oneof" json:"version,omitempty"`
+	Time    *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	// Maximum row count, up to 1,000. Zero means 1,000.
+	Limit int32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// That of the previous page. The other fields stay the same.
+	ContinueKey   []byte `protobuf:"bytes,7,opt,name=continue_key,json=continueKey,proto3" json:"continue_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanAsOfRequest) Reset() {
+	*x = ScanAsOfRequest{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanAsOfRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanAsOfRequest) ProtoMessage() {}
+
+func (x *ScanAsOfRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanAsOfRequest.ProtoReflect.Descriptor instead.
+func (*ScanAsOfRequest) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *ScanAsOfRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *ScanAsOfRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ScanAsOfRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ScanAsOfRequest) GetVersion() uint64 {
+	if x != nil && x.Version != nil {
+		return *x.Version
+	}
+	return 0
+}
+
+func (x *ScanAsOfRequest) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *ScanAsOfRequest) GetLimit() int32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ScanAsOfRequest) GetContinueKey() []byte {
+	if x != nil {
+		return x.ContinueKey
+	}
+	return nil
+}
+
+type ScanAsOfResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last commit that the rows include.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// They may be fewer than limit, or none, although there is a next page.
+	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Selects the next page. Empty after the last.
+	ContinueKey   []byte `protobuf:"bytes,3,opt,name=continue_key,json=continueKey,proto3" json:"continue_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanAsOfResponse) Reset() {
+	*x = ScanAsOfResponse{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanAsOfResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanAsOfResponse) ProtoMessage() {}
+
+func (x *ScanAsOfResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanAsOfResponse.ProtoReflect.Descriptor instead.
+func (*ScanAsOfResponse) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *ScanAsOfResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ScanAsOfResponse) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ScanAsOfResponse) GetContinueKey() []byte {
+	if x != nil {
+		return x.ContinueKey
+	}
+	return nil
+}
+
 type ClusterStatus_Store struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2864,13 +4050,15 @@ type ClusterStatus_Store struct {
 	Sequence        uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Build           string `protobuf:"bytes,6,opt,name=build,proto3" json:"build,omitempty"`
 	ProtocolVersion uint32 `protobuf:"varint,7,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent if it is unknown, as on PostgreSQL.
+	FreeDiskBytes *uint64 `protobuf:"varint,8,opt,name=free_disk_bytes,json=freeDiskBytes,proto3,oneof" json:"free_disk_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus_Store) Reset() {
 	*x = ClusterStatus_Store{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[39]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +4070,7 @@ func (x *ClusterStatus_Store) String() string {
 func (*ClusterStatus_Store) ProtoMessage() {}
 
 func (x *ClusterStatus_Store) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[39]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,6 +4135,201 @@ func (x *ClusterStatus_Store) GetProtocolVersion() uint32 {
 	return 0
 }
 
+func (x *ClusterStatus_Store) GetFreeDiskBytes() uint64 {
+	if x != nil && x.FreeDiskBytes != nil {
+		return *x.FreeDiskBytes
+	}
+	return 0
+}
+
+// The committed transactions of the last window_seconds, at most 10.
+type ClusterStatus_Throughput struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	CommitsPerSecond float64                `protobuf:"fixed64,1,opt,name=commits_per_second,json=commitsPerSecond,proto3" json:"commits_per_second,omitempty"`
+	// From the enqueue of the oldest transaction in a commit's batch until that is durable. Zero without commits.
+	P50Seconds    float64 `protobuf:"fixed64,2,opt,name=p50_seconds,json=p50Seconds,proto3" json:"p50_seconds,omitempty"`
+	P99Seconds    float64 `protobuf:"fixed64,3,opt,name=p99_seconds,json=p99Seconds,proto3" json:"p99_seconds,omitempty"`
+	WindowSeconds float64 `protobuf:"fixed64,4,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterStatus_Throughput) Reset() {
+	*x = ClusterStatus_Throughput{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterStatus_Throughput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterStatus_Throughput) ProtoMessage() {}
+
+func (x *ClusterStatus_Throughput) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterStatus_Throughput.ProtoReflect.Descriptor instead.
+func (*ClusterStatus_Throughput) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{31, 1}
+}
+
+func (x *ClusterStatus_Throughput) GetCommitsPerSecond() float64 {
+	if x != nil {
+		return x.CommitsPerSecond
+	}
+	return 0
+}
+
+func (x *ClusterStatus_Throughput) GetP50Seconds() float64 {
+	if x != nil {
+		return x.P50Seconds
+	}
+	return 0
+}
+
+func (x *ClusterStatus_Throughput) GetP99Seconds() float64 {
+	if x != nil {
+		return x.P99Seconds
+	}
+	return 0
+}
+
+func (x *ClusterStatus_Throughput) GetWindowSeconds() float64 {
+	if x != nil {
+		return x.WindowSeconds
+	}
+	return 0
+}
+
+type ClusterStatus_Archive struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Age of the last moment whose acknowledged commits are known to be in the archive.
+	LagSeconds float64 `protobuf:"fixed64,1,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	// A complete base and the log reach that moment.
+	HasBase       bool `protobuf:"varint,2,opt,name=has_base,json=hasBase,proto3" json:"has_base,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterStatus_Archive) Reset() {
+	*x = ClusterStatus_Archive{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterStatus_Archive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterStatus_Archive) ProtoMessage() {}
+
+func (x *ClusterStatus_Archive) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterStatus_Archive.ProtoReflect.Descriptor instead.
+func (*ClusterStatus_Archive) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{31, 2}
+}
+
+func (x *ClusterStatus_Archive) GetLagSeconds() float64 {
+	if x != nil {
+		return x.LagSeconds
+	}
+	return 0
+}
+
+func (x *ClusterStatus_Archive) GetHasBase() bool {
+	if x != nil {
+		return x.HasBase
+	}
+	return false
+}
+
+// The relation to the other cluster of a primary and a standby.
+type ClusterStatus_Pair struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of this cluster: "primary", "standby", "fenced" or "deposed".
+	Role string `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	// Empty for a primary without a standby.
+	PeerClusterId string `protobuf:"bytes,2,opt,name=peer_cluster_id,json=peerClusterId,proto3" json:"peer_cluster_id,omitempty"`
+	// Age of the last batch that the standby is known to have. Absent while it copies.
+	LagSeconds    *float64 `protobuf:"fixed64,3,opt,name=lag_seconds,json=lagSeconds,proto3,oneof" json:"lag_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterStatus_Pair) Reset() {
+	*x = ClusterStatus_Pair{}
+	mi := &file_seqkv_v1_kv_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterStatus_Pair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterStatus_Pair) ProtoMessage() {}
+
+func (x *ClusterStatus_Pair) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_v1_kv_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterStatus_Pair.ProtoReflect.Descriptor instead.
+func (*ClusterStatus_Pair) Descriptor() ([]byte, []int) {
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{31, 3}
+}
+
+func (x *ClusterStatus_Pair) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *ClusterStatus_Pair) GetPeerClusterId() string {
+	if x != nil {
+		return x.PeerClusterId
+	}
+	return ""
+}
+
+func (x *ClusterStatus_Pair) GetLagSeconds() float64 {
+	if x != nil && x.LagSeconds != nil {
+		return *x.LagSeconds
+	}
+	return 0
+}
+
 type ClusterStatus_NodeVersion struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Build           string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
@@ -2958,7 +4341,7 @@ type ClusterStatus_NodeVersion struct {
 
 func (x *ClusterStatus_NodeVersion) Reset() {
 	*x = ClusterStatus_NodeVersion{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[40]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +4353,7 @@ func (x *ClusterStatus_NodeVersion) String() string {
 func (*ClusterStatus_NodeVersion) ProtoMessage() {}
 
 func (x *ClusterStatus_NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[40]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +4366,7 @@ func (x *ClusterStatus_NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus_NodeVersion.ProtoReflect.Descriptor instead.
 func (*ClusterStatus_NodeVersion) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{31, 1}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{31, 4}
 }
 
 func (x *ClusterStatus_NodeVersion) GetBuild() string {
@@ -3019,7 +4402,7 @@ type ClusterStatus_HotKey struct {
 
 func (x *ClusterStatus_HotKey) Reset() {
 	*x = ClusterStatus_HotKey{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[41]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +4414,7 @@ func (x *ClusterStatus_HotKey) String() string {
 func (*ClusterStatus_HotKey) ProtoMessage() {}
 
 func (x *ClusterStatus_HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[41]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +4427,7 @@ func (x *ClusterStatus_HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus_HotKey.ProtoReflect.Descriptor instead.
 func (*ClusterStatus_HotKey) Descriptor() ([]byte, []int) {
-	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{31, 2}
+	return file_seqkv_v1_kv_proto_rawDescGZIP(), []int{31, 5}
 }
 
 func (x *ClusterStatus_HotKey) GetKey() []byte {
@@ -3086,7 +4469,7 @@ type Top_Usage struct {
 
 func (x *Top_Usage) Reset() {
 	*x = Top_Usage{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[42]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +4481,7 @@ func (x *Top_Usage) String() string {
 func (*Top_Usage) ProtoMessage() {}
 
 func (x *Top_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[42]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +4553,7 @@ type Top_Stage struct {
 
 func (x *Top_Stage) Reset() {
 	*x = Top_Stage{}
-	mi := &file_seqkv_v1_kv_proto_msgTypes[43]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +4565,7 @@ func (x *Top_Stage) String() string {
 func (*Top_Stage) ProtoMessage() {}
 
 func (x *Top_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_seqkv_v1_kv_proto_msgTypes[43]
+	mi := &file_seqkv_v1_kv_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +4623,7 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06exists\x18\x04 \x01(\bR\x06exists\x12;\n" +
 	"\vexpire_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"expireTime\"\xb0\x01\n" +
+	"expireTime\"\xcd\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12&\n" +
 	"\fread_version\x18\x02 \x01(\x04H\x00R\vreadVersion\x88\x01\x01\x12$\n" +
@@ -3249,14 +4632,15 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"snapshotId\x88\x01\x01\x12\x1e\n" +
 	"\n" +
 	"background\x18\v \x01(\bR\n" +
-	"backgroundB\x0f\n" +
+	"background\x12\x1b\n" +
+	"\tkeys_only\x18\x14 \x01(\bR\bkeysOnlyB\x0f\n" +
 	"\r_read_versionB\x0e\n" +
 	"\f_snapshot_id\"\xc6\x01\n" +
 	"\fReadResponse\x12!\n" +
 	"\fread_version\x18\x01 \x01(\x04R\vreadVersion\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12)\n" +
 	"\aentries\x18\x03 \x03(\v2\x0f.seqkv.v1.EntryR\aentries\x12A\n" +
-	"\x1dexpiry_clock_lag_microseconds\x18\x0f \x01(\x03R\x1aexpiryClockLagMicroseconds\"\x8c\x02\n" +
+	"\x1dexpiry_clock_lag_microseconds\x18\x0f \x01(\x03R\x1aexpiryClockLagMicroseconds\"\xa9\x02\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -3269,7 +4653,8 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"snapshotId\x88\x01\x01\x12\x1e\n" +
 	"\n" +
 	"background\x18\v \x01(\bR\n" +
-	"backgroundB\x0f\n" +
+	"background\x12\x1b\n" +
+	"\tkeys_only\x18\x14 \x01(\bR\bkeysOnlyB\x0f\n" +
 	"\r_read_versionB\x0e\n" +
 	"\f_snapshot_id\"\x17\n" +
 	"\x15CreateSnapshotRequest\"\\\n" +
@@ -3321,7 +4706,7 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\fdelete_range\x18\x03 \x01(\v2\x0f.seqkv.v1.RangeH\x00R\vdeleteRange\x12!\n" +
 	"\x03add\x18\x04 \x01(\v2\r.seqkv.v1.AddH\x00R\x03add\x12*\n" +
 	"\x06script\x18\x14 \x01(\v2\x10.seqkv.v1.ScriptH\x00R\x06scriptB\v\n" +
-	"\toperation\"\xf0\x03\n" +
+	"\toperation\"\x86\x04\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12,\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fH\x00R\x0eidempotencyKey\x88\x01\x01\x12&\n" +
@@ -3337,7 +4722,8 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"background\x18\v \x01(\bR\n" +
 	"background\x12#\n" +
-	"\rfirst_attempt\x18\f \x01(\bR\ffirstAttemptB\x12\n" +
+	"\rfirst_attempt\x18\f \x01(\bR\ffirstAttempt\x12\x14\n" +
+	"\x05label\x18\r \x01(\tR\x05labelB\x12\n" +
 	"\x10_idempotency_keyB\x0f\n" +
 	"\r_read_version\"=\n" +
 	"\x0eCommitResponse\x12+\n" +
@@ -3405,7 +4791,7 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\"\x12\n" +
 	"\x10GetStatusRequest\"D\n" +
 	"\x11GetStatusResponse\x12/\n" +
-	"\x06status\x18\x01 \x01(\v2\x17.seqkv.v1.ClusterStatusR\x06status\"\xac\a\n" +
+	"\x06status\x18\x01 \x01(\v2\x17.seqkv.v1.ClusterStatusR\x06status\"\x85\f\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -3424,7 +4810,12 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x06stores\x18\v \x03(\v2\x1d.seqkv.v1.ClusterStatus.StoreR\x06stores\x12H\n" +
 	"\rnode_versions\x18\f \x03(\v2#.seqkv.v1.ClusterStatus.NodeVersionR\fnodeVersions\x129\n" +
 	"\bhot_keys\x18\r \x03(\v2\x1e.seqkv.v1.ClusterStatus.HotKeyR\ahotKeys\x12\x1a\n" +
-	"\bwarnings\x18\x0e \x03(\tR\bwarnings\x1a\xbe\x01\n" +
+	"\bwarnings\x18\x0e \x03(\tR\bwarnings\x12B\n" +
+	"\n" +
+	"throughput\x18\x0f \x01(\v2\".seqkv.v1.ClusterStatus.ThroughputR\n" +
+	"throughput\x129\n" +
+	"\aarchive\x18\x10 \x01(\v2\x1f.seqkv.v1.ClusterStatus.ArchiveR\aarchive\x120\n" +
+	"\x04pair\x18\x11 \x01(\v2\x1c.seqkv.v1.ClusterStatus.PairR\x04pair\x1a\xff\x01\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3432,7 +4823,27 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x06health\x18\x04 \x01(\tR\x06health\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05build\x18\x06 \x01(\tR\x05build\x12)\n" +
-	"\x10protocol_version\x18\a \x01(\rR\x0fprotocolVersion\x1am\n" +
+	"\x10protocol_version\x18\a \x01(\rR\x0fprotocolVersion\x12+\n" +
+	"\x0ffree_disk_bytes\x18\b \x01(\x04H\x00R\rfreeDiskBytes\x88\x01\x01B\x12\n" +
+	"\x10_free_disk_bytes\x1a\xa3\x01\n" +
+	"\n" +
+	"Throughput\x12,\n" +
+	"\x12commits_per_second\x18\x01 \x01(\x01R\x10commitsPerSecond\x12\x1f\n" +
+	"\vp50_seconds\x18\x02 \x01(\x01R\n" +
+	"p50Seconds\x12\x1f\n" +
+	"\vp99_seconds\x18\x03 \x01(\x01R\n" +
+	"p99Seconds\x12%\n" +
+	"\x0ewindow_seconds\x18\x04 \x01(\x01R\rwindowSeconds\x1aE\n" +
+	"\aArchive\x12\x1f\n" +
+	"\vlag_seconds\x18\x01 \x01(\x01R\n" +
+	"lagSeconds\x12\x19\n" +
+	"\bhas_base\x18\x02 \x01(\bR\ahasBase\x1ax\n" +
+	"\x04Pair\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12&\n" +
+	"\x0fpeer_cluster_id\x18\x02 \x01(\tR\rpeerClusterId\x12$\n" +
+	"\vlag_seconds\x18\x03 \x01(\x01H\x00R\n" +
+	"lagSeconds\x88\x01\x01B\x0e\n" +
+	"\f_lag_seconds\x1am\n" +
 	"\vNodeVersion\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12)\n" +
 	"\x10protocol_version\x18\x02 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
@@ -3467,20 +4878,22 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"p99Seconds\"L\n" +
 	"\vErrorDetail\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\"\x8a\x01\n" +
+	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\"\xb3\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12(\n" +
-	"\rafter_version\x18\x04 \x01(\x04H\x00R\fafterVersion\x88\x01\x01B\x10\n" +
-	"\x0e_after_version\"\xfc\x01\n" +
+	"\rafter_version\x18\x04 \x01(\x04H\x00R\fafterVersion\x88\x01\x01\x12'\n" +
+	"\x0fprevious_values\x18\x05 \x01(\bR\x0epreviousValuesB\x10\n" +
+	"\x0e_after_version\"\x92\x02\n" +
 	"\rWatchResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12;\n" +
 	"\vcommit_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"commitTime\x12*\n" +
-	"\achanges\x18\x04 \x03(\v2\x10.seqkv.v1.ChangeR\achanges\x12A\n" +
-	"\x1dexpiry_clock_lag_microseconds\x18\x0f \x01(\x03R\x1aexpiryClockLagMicroseconds\"\xaf\x01\n" +
+	"\achanges\x18\x04 \x03(\v2\x10.seqkv.v1.ChangeR\achanges\x12\x14\n" +
+	"\x05label\x18\x05 \x01(\tR\x05label\x12A\n" +
+	"\x1dexpiry_clock_lag_microseconds\x18\x0f \x01(\x03R\x1aexpiryClockLagMicroseconds\"\xe4\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -3488,14 +4901,107 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x05start\x18\x04 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\fR\x03end\x12;\n" +
 	"\vexpire_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"expireTime*\x92\x01\n" +
+	"expireTime\x123\n" +
+	"\bprevious\x18\a \x01(\v2\x17.seqkv.v1.PreviousValueR\bprevious\"\x94\x01\n" +
+	"\rPreviousValue\x12\x16\n" +
+	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12;\n" +
+	"\vexpire_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"expireTime\"\xa8\x01\n" +
+	"\x15CreateConsumerRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12(\n" +
+	"\rafter_version\x18\x03 \x01(\x04H\x00R\fafterVersion\x88\x01\x01\x12'\n" +
+	"\x0fprevious_values\x18\x04 \x01(\bR\x0epreviousValuesB\x10\n" +
+	"\x0e_after_version\"\x18\n" +
+	"\x16CreateConsumerResponse\"+\n" +
+	"\x15DeleteConsumerRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x18\n" +
+	"\x16DeleteConsumerResponse\"*\n" +
+	"\x14ListConsumersRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"I\n" +
+	"\x15ListConsumersResponse\x120\n" +
+	"\tconsumers\x18\x01 \x03(\v2\x12.seqkv.v1.ConsumerR\tconsumers\"\xe3\x01\n" +
+	"\bConsumer\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12'\n" +
+	"\x0fprevious_values\x18\x03 \x01(\bR\x0epreviousValues\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12!\n" +
+	"\flag_versions\x18\x05 \x01(\x04R\vlagVersions\x12+\n" +
+	"\x03lag\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x12\x18\n" +
+	"\amembers\x18\a \x03(\tR\amembers\"\xa4\x01\n" +
+	"\x0eConsumeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\tR\x06member\x12\x1f\n" +
+	"\vmax_changes\x18\x03 \x01(\x05R\n" +
+	"maxChanges\x12/\n" +
+	"\x05lease\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x05lease\x12\x14\n" +
+	"\x05leave\x18\x05 \x01(\bR\x05leave\"x\n" +
+	"\x0fConsumeResponse\x12/\n" +
+	"\x06events\x18\x01 \x03(\v2\x17.seqkv.v1.WatchResponseR\x06events\x124\n" +
+	"\n" +
+	"checkpoint\x18\x02 \x01(\v2\x14.seqkv.v1.CheckpointR\n" +
+	"checkpoint\"N\n" +
+	"\n" +
+	"Checkpoint\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\x9e\x03\n" +
+	"\x0eHistoryRequest\x12\x15\n" +
+	"\x03key\x18\x01 \x01(\fH\x00R\x03key\x88\x01\x01\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\fR\x03end\x12\x1f\n" +
+	"\vmin_version\x18\x05 \x01(\x04R\n" +
+	"minVersion\x12\x1f\n" +
+	"\vmax_version\x18\x06 \x01(\x04R\n" +
+	"maxVersion\x120\n" +
+	"\x05since\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
+	"\x05until\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x14\n" +
+	"\x05limit\x18\t \x01(\x05R\x05limit\x12!\n" +
+	"\foldest_first\x18\n" +
+	" \x01(\bR\voldestFirst\x12#\n" +
+	"\romit_previous\x18\v \x01(\bR\fomitPrevious\x12)\n" +
+	"\x10continue_version\x18\f \x01(\x04R\x0fcontinueVersionB\x06\n" +
+	"\x04_key\"\x90\x01\n" +
+	"\fHistoryEntry\x12-\n" +
+	"\x05event\x18\x01 \x01(\v2\x17.seqkv.v1.WatchResponseR\x05event\x12\x1d\n" +
+	"\n" +
+	"other_keys\x18\x02 \x03(\fR\totherKeys\x122\n" +
+	"\fother_ranges\x18\x03 \x03(\v2\x0f.seqkv.v1.RangeR\votherRanges\"\x8c\x03\n" +
+	"\x0fHistoryResponse\x120\n" +
+	"\aentries\x18\x01 \x03(\v2\x16.seqkv.v1.HistoryEntryR\aentries\x12)\n" +
+	"\x10continue_version\x18\x02 \x01(\x04R\x0fcontinueVersion\x12#\n" +
+	"\rstart_version\x18\x03 \x01(\x04R\fstartVersion\x129\n" +
+	"\n" +
+	"start_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12\x1f\n" +
+	"\vend_version\x18\x05 \x01(\x04R\n" +
+	"endVersion\x125\n" +
+	"\bend_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\x122\n" +
+	"\x15first_missing_version\x18\a \x01(\x04R\x13firstMissingVersion\x120\n" +
+	"\x14last_missing_version\x18\b \x01(\x04R\x12lastMissingVersion\"\xe5\x01\n" +
+	"\x0fScanAsOfRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1d\n" +
+	"\aversion\x18\x04 \x01(\x04H\x00R\aversion\x88\x01\x01\x12.\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
+	"\x05limit\x18\x06 \x01(\x05R\x05limit\x12!\n" +
+	"\fcontinue_key\x18\a \x01(\fR\vcontinueKeyB\n" +
+	"\n" +
+	"\b_version\"z\n" +
+	"\x10ScanAsOfResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
+	"\aentries\x18\x02 \x03(\v2\x0f.seqkv.v1.EntryR\aentries\x12!\n" +
+	"\fcontinue_key\x18\x03 \x01(\fR\vcontinueKey*\x92\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATUS_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fSTATUS_CONFLICT\x10\x02\x12\x1b\n" +
 	"\x17STATUS_CONDITION_FAILED\x10\x03\x12\x14\n" +
 	"\x10STATUS_DUPLICATE\x10\x04\x12\x12\n" +
-	"\x0eSTATUS_ABORTED\x10\x052\x98\x06\n" +
+	"\x0eSTATUS_ABORTED\x10\x052\xd7\t\n" +
 	"\tKVService\x125\n" +
 	"\x04Read\x12\x15.seqkv.v1.ReadRequest\x1a\x16.seqkv.v1.ReadResponse\x125\n" +
 	"\x04Scan\x12\x15.seqkv.v1.ScanRequest\x1a\x16.seqkv.v1.ScanResponse\x12S\n" +
@@ -3508,7 +5014,13 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x10NewTransactionID\x12!.seqkv.v1.NewTransactionIDRequest\x1a\".seqkv.v1.NewTransactionIDResponse\x12D\n" +
 	"\tGetStatus\x12\x1a.seqkv.v1.GetStatusRequest\x1a\x1b.seqkv.v1.GetStatusResponse\x12;\n" +
 	"\x06GetTop\x12\x17.seqkv.v1.GetTopRequest\x1a\x18.seqkv.v1.GetTopResponse\x12:\n" +
-	"\x05Watch\x12\x16.seqkv.v1.WatchRequest\x1a\x17.seqkv.v1.WatchResponse0\x01B-Z+github.com/seqkv/seqkv/gen/seqkv/v1;seqkvv1b\x06proto3"
+	"\x05Watch\x12\x16.seqkv.v1.WatchRequest\x1a\x17.seqkv.v1.WatchResponse0\x01\x12>\n" +
+	"\aHistory\x12\x18.seqkv.v1.HistoryRequest\x1a\x19.seqkv.v1.HistoryResponse\x12A\n" +
+	"\bScanAsOf\x12\x19.seqkv.v1.ScanAsOfRequest\x1a\x1a.seqkv.v1.ScanAsOfResponse\x12S\n" +
+	"\x0eCreateConsumer\x12\x1f.seqkv.v1.CreateConsumerRequest\x1a .seqkv.v1.CreateConsumerResponse\x12S\n" +
+	"\x0eDeleteConsumer\x12\x1f.seqkv.v1.DeleteConsumerRequest\x1a .seqkv.v1.DeleteConsumerResponse\x12P\n" +
+	"\rListConsumers\x12\x1e.seqkv.v1.ListConsumersRequest\x1a\x1f.seqkv.v1.ListConsumersResponse\x12>\n" +
+	"\aConsume\x12\x18.seqkv.v1.ConsumeRequest\x1a\x19.seqkv.v1.ConsumeResponseB-Z+github.com/seqkv/seqkv/gen/seqkv/v1;seqkvv1b\x06proto3"
 
 var (
 	file_seqkv_v1_kv_proto_rawDescOnce sync.Once
@@ -3523,7 +5035,7 @@ func file_seqkv_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_seqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_seqkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_seqkv_v1_kv_proto_goTypes = []any{
 	(Status)(0),                       // 0: seqkv.v1.Status
 	(Conflict_Reason)(0),              // 1: seqkv.v1.Conflict.Reason
@@ -3567,21 +5079,40 @@ var file_seqkv_v1_kv_proto_goTypes = []any{
 	(*WatchRequest)(nil),              // 39: seqkv.v1.WatchRequest
 	(*WatchResponse)(nil),             // 40: seqkv.v1.WatchResponse
 	(*Change)(nil),                    // 41: seqkv.v1.Change
-	(*ClusterStatus_Store)(nil),       // 42: seqkv.v1.ClusterStatus.Store
-	(*ClusterStatus_NodeVersion)(nil), // 43: seqkv.v1.ClusterStatus.NodeVersion
-	(*ClusterStatus_HotKey)(nil),      // 44: seqkv.v1.ClusterStatus.HotKey
-	(*Top_Usage)(nil),                 // 45: seqkv.v1.Top.Usage
-	(*Top_Stage)(nil),                 // 46: seqkv.v1.Top.Stage
-	(*timestamppb.Timestamp)(nil),     // 47: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 48: google.protobuf.Duration
+	(*PreviousValue)(nil),             // 42: seqkv.v1.PreviousValue
+	(*CreateConsumerRequest)(nil),     // 43: seqkv.v1.CreateConsumerRequest
+	(*CreateConsumerResponse)(nil),    // 44: seqkv.v1.CreateConsumerResponse
+	(*DeleteConsumerRequest)(nil),     // 45: seqkv.v1.DeleteConsumerRequest
+	(*DeleteConsumerResponse)(nil),    // 46: seqkv.v1.DeleteConsumerResponse
+	(*ListConsumersRequest)(nil),      // 47: seqkv.v1.ListConsumersRequest
+	(*ListConsumersResponse)(nil),     // 48: seqkv.v1.ListConsumersResponse
+	(*Consumer)(nil),                  // 49: seqkv.v1.Consumer
+	(*ConsumeRequest)(nil),            // 50: seqkv.v1.ConsumeRequest
+	(*ConsumeResponse)(nil),           // 51: seqkv.v1.ConsumeResponse
+	(*Checkpoint)(nil),                // 52: seqkv.v1.Checkpoint
+	(*HistoryRequest)(nil),            // 53: seqkv.v1.HistoryRequest
+	(*HistoryEntry)(nil),              // 54: seqkv.v1.HistoryEntry
+	(*HistoryResponse)(nil),           // 55: seqkv.v1.HistoryResponse
+	(*ScanAsOfRequest)(nil),           // 56: seqkv.v1.ScanAsOfRequest
+	(*ScanAsOfResponse)(nil),          // 57: seqkv.v1.ScanAsOfResponse
+	(*ClusterStatus_Store)(nil),       // 58: seqkv.v1.ClusterStatus.Store
+	(*ClusterStatus_Throughput)(nil),  // 59: seqkv.v1.ClusterStatus.Throughput
+	(*ClusterStatus_Archive)(nil),     // 60: seqkv.v1.ClusterStatus.Archive
+	(*ClusterStatus_Pair)(nil),        // 61: seqkv.v1.ClusterStatus.Pair
+	(*ClusterStatus_NodeVersion)(nil), // 62: seqkv.v1.ClusterStatus.NodeVersion
+	(*ClusterStatus_HotKey)(nil),      // 63: seqkv.v1.ClusterStatus.HotKey
+	(*Top_Usage)(nil),                 // 64: seqkv.v1.Top.Usage
+	(*Top_Stage)(nil),                 // 65: seqkv.v1.Top.Stage
+	(*timestamppb.Timestamp)(nil),     // 66: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 67: google.protobuf.Duration
 }
 var file_seqkv_v1_kv_proto_depIdxs = []int32{
-	47, // 0: seqkv.v1.Entry.expire_time:type_name -> google.protobuf.Timestamp
+	66, // 0: seqkv.v1.Entry.expire_time:type_name -> google.protobuf.Timestamp
 	4,  // 1: seqkv.v1.ReadResponse.entries:type_name -> seqkv.v1.Entry
 	4,  // 2: seqkv.v1.ScanResponse.entries:type_name -> seqkv.v1.Entry
 	3,  // 3: seqkv.v1.ScanResponse.covered:type_name -> seqkv.v1.Range
-	48, // 4: seqkv.v1.Put.ttl:type_name -> google.protobuf.Duration
-	47, // 5: seqkv.v1.Put.expire_time:type_name -> google.protobuf.Timestamp
+	67, // 4: seqkv.v1.Put.ttl:type_name -> google.protobuf.Duration
+	66, // 5: seqkv.v1.Put.expire_time:type_name -> google.protobuf.Timestamp
 	14, // 6: seqkv.v1.Mutation.put:type_name -> seqkv.v1.Put
 	15, // 7: seqkv.v1.Mutation.delete:type_name -> seqkv.v1.Delete
 	3,  // 8: seqkv.v1.Mutation.delete_range:type_name -> seqkv.v1.Range
@@ -3590,10 +5121,10 @@ var file_seqkv_v1_kv_proto_depIdxs = []int32{
 	3,  // 11: seqkv.v1.CommitRequest.read_ranges:type_name -> seqkv.v1.Range
 	13, // 12: seqkv.v1.CommitRequest.conditions:type_name -> seqkv.v1.Condition
 	18, // 13: seqkv.v1.CommitRequest.mutations:type_name -> seqkv.v1.Mutation
-	48, // 14: seqkv.v1.CommitRequest.idempotency_ttl:type_name -> google.protobuf.Duration
+	67, // 14: seqkv.v1.CommitRequest.idempotency_ttl:type_name -> google.protobuf.Duration
 	21, // 15: seqkv.v1.CommitResponse.outcome:type_name -> seqkv.v1.Outcome
 	0,  // 16: seqkv.v1.Outcome.status:type_name -> seqkv.v1.Status
-	47, // 17: seqkv.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
+	66, // 17: seqkv.v1.Outcome.commit_time:type_name -> google.protobuf.Timestamp
 	23, // 18: seqkv.v1.Outcome.add_results:type_name -> seqkv.v1.AddResult
 	24, // 19: seqkv.v1.Outcome.conflict:type_name -> seqkv.v1.Conflict
 	25, // 20: seqkv.v1.Outcome.failures:type_name -> seqkv.v1.Failure
@@ -3604,43 +5135,74 @@ var file_seqkv_v1_kv_proto_depIdxs = []int32{
 	21, // 25: seqkv.v1.GetOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
 	21, // 26: seqkv.v1.LookupOutcomeResponse.outcome:type_name -> seqkv.v1.Outcome
 	34, // 27: seqkv.v1.GetStatusResponse.status:type_name -> seqkv.v1.ClusterStatus
-	42, // 28: seqkv.v1.ClusterStatus.stores:type_name -> seqkv.v1.ClusterStatus.Store
-	43, // 29: seqkv.v1.ClusterStatus.node_versions:type_name -> seqkv.v1.ClusterStatus.NodeVersion
-	44, // 30: seqkv.v1.ClusterStatus.hot_keys:type_name -> seqkv.v1.ClusterStatus.HotKey
-	37, // 31: seqkv.v1.GetTopResponse.top:type_name -> seqkv.v1.Top
-	45, // 32: seqkv.v1.Top.keys:type_name -> seqkv.v1.Top.Usage
-	45, // 33: seqkv.v1.Top.prefixes:type_name -> seqkv.v1.Top.Usage
-	46, // 34: seqkv.v1.Top.stages:type_name -> seqkv.v1.Top.Stage
-	47, // 35: seqkv.v1.WatchResponse.commit_time:type_name -> google.protobuf.Timestamp
-	41, // 36: seqkv.v1.WatchResponse.changes:type_name -> seqkv.v1.Change
-	47, // 37: seqkv.v1.Change.expire_time:type_name -> google.protobuf.Timestamp
-	5,  // 38: seqkv.v1.KVService.Read:input_type -> seqkv.v1.ReadRequest
-	7,  // 39: seqkv.v1.KVService.Scan:input_type -> seqkv.v1.ScanRequest
-	8,  // 40: seqkv.v1.KVService.CreateSnapshot:input_type -> seqkv.v1.CreateSnapshotRequest
-	10, // 41: seqkv.v1.KVService.ReleaseSnapshot:input_type -> seqkv.v1.ReleaseSnapshotRequest
-	19, // 42: seqkv.v1.KVService.Commit:input_type -> seqkv.v1.CommitRequest
-	26, // 43: seqkv.v1.KVService.GetOutcome:input_type -> seqkv.v1.GetOutcomeRequest
-	28, // 44: seqkv.v1.KVService.LookupOutcome:input_type -> seqkv.v1.LookupOutcomeRequest
-	30, // 45: seqkv.v1.KVService.NewTransactionID:input_type -> seqkv.v1.NewTransactionIDRequest
-	32, // 46: seqkv.v1.KVService.GetStatus:input_type -> seqkv.v1.GetStatusRequest
-	35, // 47: seqkv.v1.KVService.GetTop:input_type -> seqkv.v1.GetTopRequest
-	39, // 48: seqkv.v1.KVService.Watch:input_type -> seqkv.v1.WatchRequest
-	6,  // 49: seqkv.v1.KVService.Read:output_type -> seqkv.v1.ReadResponse
-	12, // 50: seqkv.v1.KVService.Scan:output_type -> seqkv.v1.ScanResponse
-	9,  // 51: seqkv.v1.KVService.CreateSnapshot:output_type -> seqkv.v1.CreateSnapshotResponse
-	11, // 52: seqkv.v1.KVService.ReleaseSnapshot:output_type -> seqkv.v1.ReleaseSnapshotResponse
-	20, // 53: seqkv.v1.KVService.Commit:output_type -> seqkv.v1.CommitResponse
-	27, // 54: seqkv.v1.KVService.GetOutcome:output_type -> seqkv.v1.GetOutcomeResponse
-	29, // 55: seqkv.v1.KVService.LookupOutcome:output_type -> seqkv.v1.LookupOutcomeResponse
-	31, // 56: seqkv.v1.KVService.NewTransactionID:output_type -> seqkv.v1.NewTransactionIDResponse
-	33, // 57: seqkv.v1.KVService.GetStatus:output_type -> seqkv.v1.GetStatusResponse
-	36, // 58: seqkv.v1.KVService.GetTop:output_type -> seqkv.v1.GetTopResponse
-	40, // 59: seqkv.v1.KVService.Watch:output_type -> seqkv.v1.WatchResponse
-	49, // [49:60] is the sub-list for method output_type
-	38, // [38:49] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	58, // 28: seqkv.v1.ClusterStatus.stores:type_name -> seqkv.v1.ClusterStatus.Store
+	62, // 29: seqkv.v1.ClusterStatus.node_versions:type_name -> seqkv.v1.ClusterStatus.NodeVersion
+	63, // 30: seqkv.v1.ClusterStatus.hot_keys:type_name -> seqkv.v1.ClusterStatus.HotKey
+	59, // 31: seqkv.v1.ClusterStatus.throughput:type_name -> seqkv.v1.ClusterStatus.Throughput
+	60, // 32: seqkv.v1.ClusterStatus.archive:type_name -> seqkv.v1.ClusterStatus.Archive
+	61, // 33: seqkv.v1.ClusterStatus.pair:type_name -> seqkv.v1.ClusterStatus.Pair
+	37, // 34: seqkv.v1.GetTopResponse.top:type_name -> seqkv.v1.Top
+	64, // 35: seqkv.v1.Top.keys:type_name -> seqkv.v1.Top.Usage
+	64, // 36: seqkv.v1.Top.prefixes:type_name -> seqkv.v1.Top.Usage
+	65, // 37: seqkv.v1.Top.stages:type_name -> seqkv.v1.Top.Stage
+	66, // 38: seqkv.v1.WatchResponse.commit_time:type_name -> google.protobuf.Timestamp
+	41, // 39: seqkv.v1.WatchResponse.changes:type_name -> seqkv.v1.Change
+	66, // 40: seqkv.v1.Change.expire_time:type_name -> google.protobuf.Timestamp
+	42, // 41: seqkv.v1.Change.previous:type_name -> seqkv.v1.PreviousValue
+	66, // 42: seqkv.v1.PreviousValue.expire_time:type_name -> google.protobuf.Timestamp
+	49, // 43: seqkv.v1.ListConsumersResponse.consumers:type_name -> seqkv.v1.Consumer
+	67, // 44: seqkv.v1.Consumer.lag:type_name -> google.protobuf.Duration
+	67, // 45: seqkv.v1.ConsumeRequest.lease:type_name -> google.protobuf.Duration
+	40, // 46: seqkv.v1.ConsumeResponse.events:type_name -> seqkv.v1.WatchResponse
+	52, // 47: seqkv.v1.ConsumeResponse.checkpoint:type_name -> seqkv.v1.Checkpoint
+	66, // 48: seqkv.v1.HistoryRequest.since:type_name -> google.protobuf.Timestamp
+	66, // 49: seqkv.v1.HistoryRequest.until:type_name -> google.protobuf.Timestamp
+	40, // 50: seqkv.v1.HistoryEntry.event:type_name -> seqkv.v1.WatchResponse
+	3,  // 51: seqkv.v1.HistoryEntry.other_ranges:type_name -> seqkv.v1.Range
+	54, // 52: seqkv.v1.HistoryResponse.entries:type_name -> seqkv.v1.HistoryEntry
+	66, // 53: seqkv.v1.HistoryResponse.start_time:type_name -> google.protobuf.Timestamp
+	66, // 54: seqkv.v1.HistoryResponse.end_time:type_name -> google.protobuf.Timestamp
+	66, // 55: seqkv.v1.ScanAsOfRequest.time:type_name -> google.protobuf.Timestamp
+	4,  // 56: seqkv.v1.ScanAsOfResponse.entries:type_name -> seqkv.v1.Entry
+	5,  // 57: seqkv.v1.KVService.Read:input_type -> seqkv.v1.ReadRequest
+	7,  // 58: seqkv.v1.KVService.Scan:input_type -> seqkv.v1.ScanRequest
+	8,  // 59: seqkv.v1.KVService.CreateSnapshot:input_type -> seqkv.v1.CreateSnapshotRequest
+	10, // 60: seqkv.v1.KVService.ReleaseSnapshot:input_type -> seqkv.v1.ReleaseSnapshotRequest
+	19, // 61: seqkv.v1.KVService.Commit:input_type -> seqkv.v1.CommitRequest
+	26, // 62: seqkv.v1.KVService.GetOutcome:input_type -> seqkv.v1.GetOutcomeRequest
+	28, // 63: seqkv.v1.KVService.LookupOutcome:input_type -> seqkv.v1.LookupOutcomeRequest
+	30, // 64: seqkv.v1.KVService.NewTransactionID:input_type -> seqkv.v1.NewTransactionIDRequest
+	32, // 65: seqkv.v1.KVService.GetStatus:input_type -> seqkv.v1.GetStatusRequest
+	35, // 66: seqkv.v1.KVService.GetTop:input_type -> seqkv.v1.GetTopRequest
+	39, // 67: seqkv.v1.KVService.Watch:input_type -> seqkv.v1.WatchRequest
+	53, // 68: seqkv.v1.KVService.History:input_type -> seqkv.v1.HistoryRequest
+	56, // 69: seqkv.v1.KVService.ScanAsOf:input_type -> seqkv.v1.ScanAsOfRequest
+	43, // 70: seqkv.v1.KVService.CreateConsumer:input_type -> seqkv.v1.CreateConsumerRequest
+	45, // 71: seqkv.v1.KVService.DeleteConsumer:input_type -> seqkv.v1.DeleteConsumerRequest
+	47, // 72: seqkv.v1.KVService.ListConsumers:input_type -> seqkv.v1.ListConsumersRequest
+	50, // 73: seqkv.v1.KVService.Consume:input_type -> seqkv.v1.ConsumeRequest
+	6,  // 74: seqkv.v1.KVService.Read:output_type -> seqkv.v1.ReadResponse
+	12, // 75: seqkv.v1.KVService.Scan:output_type -> seqkv.v1.ScanResponse
+	9,  // 76: seqkv.v1.KVService.CreateSnapshot:output_type -> seqkv.v1.CreateSnapshotResponse
+	11, // 77: seqkv.v1.KVService.ReleaseSnapshot:output_type -> seqkv.v1.ReleaseSnapshotResponse
+	20, // 78: seqkv.v1.KVService.Commit:output_type -> seqkv.v1.CommitResponse
+	27, // 79: seqkv.v1.KVService.GetOutcome:output_type -> seqkv.v1.GetOutcomeResponse
+	29, // 80: seqkv.v1.KVService.LookupOutcome:output_type -> seqkv.v1.LookupOutcomeResponse
+	31, // 81: seqkv.v1.KVService.NewTransactionID:output_type -> seqkv.v1.NewTransactionIDResponse
+	33, // 82: seqkv.v1.KVService.GetStatus:output_type -> seqkv.v1.GetStatusResponse
+	36, // 83: seqkv.v1.KVService.GetTop:output_type -> seqkv.v1.GetTopResponse
+	40, // 84: seqkv.v1.KVService.Watch:output_type -> seqkv.v1.WatchResponse
+	55, // 85: seqkv.v1.KVService.History:output_type -> seqkv.v1.HistoryResponse
+	57, // 86: seqkv.v1.KVService.ScanAsOf:output_type -> seqkv.v1.ScanAsOfResponse
+	44, // 87: seqkv.v1.KVService.CreateConsumer:output_type -> seqkv.v1.CreateConsumerResponse
+	46, // 88: seqkv.v1.KVService.DeleteConsumer:output_type -> seqkv.v1.DeleteConsumerResponse
+	48, // 89: seqkv.v1.KVService.ListConsumers:output_type -> seqkv.v1.ListConsumersResponse
+	51, // 90: seqkv.v1.KVService.Consume:output_type -> seqkv.v1.ConsumeResponse
+	74, // [74:91] is the sub-list for method output_type
+	57, // [57:74] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_v1_kv_proto_init() }
@@ -3665,13 +5227,18 @@ func file_seqkv_v1_kv_proto_init() {
 	}
 	file_seqkv_v1_kv_proto_msgTypes[16].OneofWrappers = []any{}
 	file_seqkv_v1_kv_proto_msgTypes[36].OneofWrappers = []any{}
+	file_seqkv_v1_kv_proto_msgTypes[40].OneofWrappers = []any{}
+	file_seqkv_v1_kv_proto_msgTypes[50].OneofWrappers = []any{}
+	file_seqkv_v1_kv_proto_msgTypes[53].OneofWrappers = []any{}
+	file_seqkv_v1_kv_proto_msgTypes[55].OneofWrappers = []any{}
+	file_seqkv_v1_kv_proto_msgTypes[58].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_v1_kv_proto_rawDesc), len(file_seqkv_v1_kv_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

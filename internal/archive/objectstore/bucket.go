@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,17 @@ type BucketOptions struct {
 	AccessKeyID, SecretAccessKey, SessionToken string
 	// CredentialsFile, if set, is an AWS credentials file that is used instead of the keys.
 	CredentialsFile, Profile string
+}
+
+// WithEnvironment returns o with the AWS_ environment variables in its empty fields.
+func (o BucketOptions) WithEnvironment() BucketOptions {
+	o.Endpoint = cmp.Or(o.Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
+	o.Region, o.Profile = cmp.Or(o.Region, os.Getenv("AWS_REGION")), cmp.Or(o.Profile, os.Getenv("AWS_PROFILE"))
+	if o.AccessKeyID == "" {
+		o.AccessKeyID, o.SecretAccessKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+		o.SessionToken = os.Getenv("AWS_SESSION_TOKEN")
+	}
+	return o
 }
 
 type bucket struct {
@@ -73,6 +85,8 @@ func openBucket(location string, options BucketOptions) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A lookup in the history index sends a burst of concurrent requests.
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
 	isSeaweedFS := new(atomic.Bool)
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds: keys, Secure: endpoint.Scheme == "https", Region: options.Region,
@@ -141,10 +155,25 @@ func (b *bucket) Get(ctx context.Context, name string) ([]byte, error) {
 	return data, err
 }
 
+func (b *bucket) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+length-1); err != nil {
+		return nil, err
+	}
+	data, _, err := b.getObject(ctx, name, options)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return nil, nil
+	}
+	return data, err
+}
+
 func (b *bucket) getVersion(ctx context.Context, name, versionID string) (_ []byte, entityTag string, err error) {
+	return b.getObject(ctx, name, minio.GetObjectOptions{VersionID: versionID})
+}
+
+func (b *bucket) getObject(ctx context.Context, name string, options minio.GetObjectOptions) (_ []byte, entityTag string, err error) {
 	var data bytes.Buffer
 	err = b.runAttempts(ctx, func(ctx context.Context, reportProgress progressFunc) error {
-		options := minio.GetObjectOptions{VersionID: versionID}
 		body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, options)
 		if err != nil {
 			return err

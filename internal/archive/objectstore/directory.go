@@ -180,6 +180,22 @@ func (d *directory) Get(ctx context.Context, name string) ([]byte, error) {
 	})
 }
 
+func (d *directory) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	return runFileCall(ctx, d, func() ([]byte, error) {
+		file, err := os.Open(d.getPath(name))
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		data := make([]byte, length)
+		count, err := file.ReadAt(data, offset)
+		if errors.Is(err, io.EOF) {
+			err = nil
+		}
+		return data[:count], err
+	})
+}
+
 func (d *directory) CheckExists(ctx context.Context, name string) error {
 	return d.runCall(ctx, func() error {
 		_, err := os.Stat(d.getPath(name))

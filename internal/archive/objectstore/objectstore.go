@@ -21,6 +21,8 @@ type Store interface {
 	Replace(ctx context.Context, name string, previous, data []byte) error
 	// Get returns an error that matches fs.ErrNotExist for an absent object.
 	Get(ctx context.Context, name string) ([]byte, error)
+	// GetRange is Get for up to length bytes from offset. The result is shorter if the object ends before.
+	GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	// CheckExists returns an error that matches fs.ErrNotExist for an absent object.
 	CheckExists(ctx context.Context, name string) error
 	// List returns the names of the objects in directory and below it that sort after startAfter, in any order.

@@ -16,6 +16,9 @@ type Interval struct {
 	// Online has the transactions without TagNewPlayer.
 	Online        Latencies `json:"online"`
 	FinishedCount int64     `json:"finished_count"`
+	// LongestFirstAttempt and SlowCount are defined as in Phase.
+	LongestFirstAttempt time.Duration `json:"longest_first_attempt,omitempty"`
+	SlowCount           int64         `json:"slow_count,omitempty"`
 }
 
 func newInterval() *Interval {
@@ -24,6 +27,8 @@ func newInterval() *Interval {
 
 func (i *Interval) add(record *Record) {
 	i.Latencies.add(record)
+	i.LongestFirstAttempt = max(i.LongestFirstAttempt, record.getFirstAttempt())
+	i.SlowCount += record.getSlowCount()
 	if record.Tag&TagNewPlayer == 0 {
 		i.Online.add(record)
 	}
@@ -33,6 +38,8 @@ func (i *Interval) merge(other *Interval) {
 	i.Latencies.merge(&other.Latencies)
 	i.Online.merge(&other.Online)
 	i.FinishedCount += other.FinishedCount
+	i.LongestFirstAttempt = max(i.LongestFirstAttempt, other.LongestFirstAttempt)
+	i.SlowCount += other.SlowCount
 }
 
 // GetOnlineP99 returns the p99 of Online in milliseconds, or zero if no transaction had TagNewPlayer.

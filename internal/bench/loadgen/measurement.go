@@ -148,10 +148,7 @@ func (m *Measurement) add(record *Record, isExcluded bool) {
 		m.InBurst.add(record)
 	}
 	m.GetInterval(record.Start).add(record)
-	var slowCount int64
-	if !record.State.IsSuccess() || record.End.Sub(record.Start) > slowLatency {
-		slowCount = 1
-	}
+	slowCount := record.getSlowCount()
 	m.SlowCount += slowCount
 	for _, phase := range slices.Backward(m.phases) {
 		if phase.Start <= record.End {
@@ -175,6 +172,14 @@ func (m *Measurement) add(record *Record, isExcluded bool) {
 	} else if record.Attempts > 1 {
 		m.ConflictCount += int64(record.Attempts - 1)
 	}
+}
+
+// getSlowCount returns 1 if r failed or took more than slowLatency, and otherwise 0.
+func (r *Record) getSlowCount() int64 {
+	if !r.State.IsSuccess() || r.End.Sub(r.Start) > slowLatency {
+		return 1
+	}
+	return 0
 }
 
 // Validate checks a Measurement that was decoded from JSON.

@@ -49,6 +49,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.NewLink == nil {
 		config.NewLink = newUpgradingLink
 	}
+	config.floor = &versionFloor{}
 	c := &Client{addresses: slices.Clone(config.Endpoints), startTime: time.Now(), config: config, admission: newAdmission()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.hedgeLinks.byIndex = map[int64]*hedgeLink{}

@@ -70,16 +70,16 @@ func (c *Client) leaveEndpointIfFailed(index int64) {
 	}
 	go func() {
 		defer c.isCheckingEndpoint.Store(false)
-		if err := c.probeEndpoint(index, callTimeout); err != nil && isEndpointFailure(txn.AsError(err)) {
+		if err := c.probeEndpoint(index, callTimeout); err != nil && c.isEndpointFailure(txn.AsError(err)) {
 			c.leaveEndpoint(index)
 		}
 	}()
 }
 
 // isEndpointFailure reports whether another endpoint may succeed after failure.
-func isEndpointFailure(failure *txn.Error) bool {
+func (c *Client) isEndpointFailure(failure *txn.Error) bool {
 	return failure.Code == txn.CodeUnavailable || failure.Code == txn.CodeDeadlineExceeded ||
-		failure.Code == txn.CodeCanceled
+		failure.Code == txn.CodeCanceled || (len(c.links) > 1 && errors.Is(failure, txn.ErrStandby))
 }
 
 // leaveEndpoint prefers the endpoint after the one with index, unless another call has already moved on.
@@ -147,18 +147,29 @@ func callEndpoints[Response any, ResponsePointer messagePointer[Response]](
 		attemptTimeout = callTimeout
 	} else if method == frontend.MethodCreateSnapshot {
 		attemptTimeout = snapshotAttemptTimeout
+	} else if method == frontend.MethodConsume || method == frontend.MethodCreateConsumer {
+		attemptTimeout = watchTimeout
+	} else if method == frontend.MethodHistory || method == frontend.MethodScanAsOf {
+		attemptTimeout = callTimeout
 	}
 	endpointCount := int64(len(c.links))
 	firstIndex := c.selectEndpoint()
 	mayBeEnqueued, hasTimedOut, isDial := false, false, method == frontend.MethodNewTransactionID
 	// A proxy without a node can also answer that it has no such method, so every endpoint must say so.
 	mayLackSnapshots := method == frontend.MethodCreateSnapshot
+	// lastFailure is that of the previous attempt, with its endpoint.
+	var lastFailure *txn.Error
 	for attempt := int64(0); ; attempt++ {
 		if c.isClosed.Load() {
 			return nil, txn.ErrCanceled.Withf("client is closed")
 		}
 		index := (firstIndex + attempt) % endpointCount
 		attemptStart := time.Since(startTime)
+		if lastFailure != nil && attemptStart >= callTimeout-minAttemptTimeout {
+			return nil, lastFailure
+		}
+		// A short attempt can time out on a healthy endpoint.
+		isShortAttempt := callTimeout-attemptStart < firstAttemptTimeout
 		deadline := c.activities[index].NewDeadline(attemptTimeout, callTimeout-attemptStart)
 		response, isHedged, err := runAttempt[Response, ResponsePointer](ctx, c, index, deadline, method, request)
 		if err == nil {
@@ -179,25 +190,29 @@ func callEndpoints[Response any, ResponsePointer messagePointer[Response]](
 			return nil, txn.ErrIncompatible.Withf("no endpoint serves CreateSnapshot")
 		}
 		failure := txn.AsError(err)
-		if method == frontend.MethodCommit && mayBeEnqueued && convert.IsRefusal(failure) &&
-			failure.Code != txn.CodeAlreadyExists {
+		isRefusal, triesNext := convert.IsRefusal(failure), c.isEndpointFailure(failure)
+		if method == frontend.MethodCommit && mayBeEnqueued && isRefusal && failure.Code != txn.CodeAlreadyExists {
 			// The refusal says nothing about the earlier attempt.
-			return nil, txn.ErrUnavailable.Withf("resend to %s was refused: %s", c.addresses[index], failure.Message)
+			failure = txn.ErrUnavailable.Withf("resend to %s was refused: %s", c.addresses[index], failure.Message)
 		}
-		if !isEndpointFailure(failure) {
+		if !triesNext {
 			return nil, failure
 		}
-		mayBeEnqueued = mayBeEnqueued || !isConnectError
+		mayBeEnqueued = mayBeEnqueued || (!isConnectError && !isRefusal)
 		if ctx.Err() != nil {
 			c.leaveEndpointIfFailed(index)
-		} else if callTimeout-attemptStart >= firstAttemptTimeout {
-			// A shorter attempt can time out on a healthy endpoint.
+		} else if !isShortAttempt {
 			c.leaveEndpoint(index)
 		}
 
+		// The timeout of a short attempt does not replace lastFailure, unless that would deny that a commit was enqueued.
+		if lastFailure == nil || !isShortAttempt || failure.Code != txn.CodeDeadlineExceeded || ctx.Err() != nil ||
+			method == frontend.MethodCommit && mayBeEnqueued && convert.IsRefusal(lastFailure) {
+			lastFailure = failure.Withf("endpoint %s: %w", c.addresses[index], failure.WithID(txn.ID{}))
+		}
 		_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
 		if elapsed >= callTimeout-minAttemptTimeout || isLastOfRound && (isCertificateError || isDialOver) {
-			return nil, failure.Withf("endpoint %s: %w", c.addresses[index], failure.WithID(txn.ID{}))
+			return nil, lastFailure
 		}
 		if isLastOfRound {
 			select {

@@ -24,6 +24,9 @@ type Config struct {
 	Insecure bool
 	// NewLink, if set, replaces the default protocol.
 	NewLink func(address string, config Config) Link
+
+	// floor is shared by the links of a Client.
+	floor *versionFloor
 }
 
 // Link carries calls to one node. It connects on demand, and is safe for concurrent use.

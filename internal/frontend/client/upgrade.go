@@ -34,6 +34,8 @@ type upgradingLink struct {
 type upgradeAttempt struct {
 	// followsRefusal says that calls use gRPC instead of waiting for this attempt.
 	followsRefusal bool
+	// floor is that of the responses to the calls that have used this attempt, or gRPC in its place.
+	floor versionFloor
 	// The fields after done are set before it is closed.
 	done    chan struct{}
 	client  *frames.Client
@@ -81,22 +83,19 @@ func (l *upgradingLink) Call(
 	ctx context.Context, deadline frontend.Deadline, method frontend.Method, request, response convert.Message,
 ) error {
 	if request.SizeVT() > frames.MaxRequestBytes {
-		return l.fallback.Call(ctx, deadline, method, request, response)
+		return l.callAboveFloor(ctx, l.fallback, &versionFloor{}, deadline, method, request, response)
 	}
 	attempt := l.getAttempt()
-	if !attempt.isDone() {
-		if attempt.followsRefusal {
-			return l.fallback.Call(ctx, deadline, method, request, response)
-		}
+	if !attempt.isDone() && !attempt.followsRefusal {
 		if _, err := frontend.Wait(ctx, deadline, time.NewTimer(callTimeout), attempt.done); err != nil {
 			return &ConnectError{err}
 		}
 	}
 	switch {
+	case !attempt.isDone() || attempt.isRefused():
+		return l.callAboveFloor(ctx, l.fallback, &attempt.floor, deadline, method, request, response)
 	case attempt.client != nil:
-		return attempt.client.Call(ctx, deadline, method, request, response)
-	case attempt.isRefused():
-		return l.fallback.Call(ctx, deadline, method, request, response)
+		return l.callAboveFloor(ctx, attempt.client, &attempt.floor, deadline, method, request, response)
 	default:
 		return &ConnectError{attempt.err}
 	}

@@ -107,7 +107,7 @@ func (w *watcher) run() error {
 			firstEventTimeout = firstAttemptTimeout
 		}
 		failure := convert.DecodeError(w.receiveEvents(index, firstEventTimeout))
-		if !isEndpointFailure(failure) && (failure.Code != txn.CodeResourceExhausted || !w.hasStarted) {
+		if !w.client.isEndpointFailure(failure) && (failure.Code != txn.CodeResourceExhausted || !w.hasStarted) {
 			return failure
 		}
 		if !w.hasStarted {
@@ -124,6 +124,12 @@ func (w *watcher) run() error {
 
 // receiveEvents runs one stream, and returns the error that ends it.
 func (w *watcher) receiveEvents(index int64, firstEventTimeout time.Duration) error {
+	// A stream has a connection of its own, which no link has compared with the floor.
+	if w.client.config.floor.Load() != 0 {
+		if err := w.client.probeEndpoint(index, firstEventTimeout); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithCancel(w.ctx)
 	defer cancel()
 	silence := time.AfterFunc(firstEventTimeout, cancel)

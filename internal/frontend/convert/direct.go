@@ -24,6 +24,7 @@ const (
 	tagCommitMutations      = 7<<3 | byte(protowire.BytesType)
 	tagCommitBackground     = 11<<3 | byte(protowire.VarintType)
 	tagCommitFirstAttempt   = 12<<3 | byte(protowire.VarintType)
+	tagCommitLabel          = 13<<3 | byte(protowire.BytesType)
 	tagMutationPut          = 1<<3 | byte(protowire.BytesType)
 
 	// Put and Entry have the same first fields.
@@ -98,7 +99,7 @@ func DecodeSimpleRead(data []byte) *txn.ReadRequest {
 }
 
 // DecodeSimpleCommit returns the CommitRequest in data, which it aliases, or nil unless that has only a valid
-// ID, an idempotency key, read keys with their version, puts without expiry, and flags.
+// ID, an idempotency key, read keys with their version, puts without expiry, flags and a label.
 func DecodeSimpleCommit(data []byte) *txn.Transaction {
 	reader := fieldReader{data}
 	id, err := txn.ParseID(string(reader.takeBytes(tagCommitID)))
@@ -122,6 +123,7 @@ func DecodeSimpleCommit(data []byte) *txn.Transaction {
 	background, _ := reader.takeVarint(tagCommitBackground)
 	firstAttempt, _ := reader.takeVarint(tagCommitFirstAttempt)
 	transaction.Background, transaction.FirstAttempt = background != 0, firstAttempt != 0
+	transaction.Label = string(reader.takeBytes(tagCommitLabel))
 	if len(reader.unread) > 0 {
 		return nil
 	}

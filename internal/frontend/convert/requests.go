@@ -53,6 +53,7 @@ func EncodeReadRequest(request txn.ReadRequest) *seqkvv1.ReadRequest {
 		SnapshotId:  encodeOptional(request.SnapshotID, request.SnapshotID != ""),
 		Background:  request.Background,
 		Keys:        request.Keys,
+		KeysOnly:    request.KeysOnly,
 		ReadVersion: encodeOptional(request.ReadVersion, request.HasReadVersion),
 	}
 }
@@ -63,6 +64,7 @@ func DecodeReadRequest(message *seqkvv1.ReadRequest) txn.ReadRequest {
 		SnapshotID:     message.GetSnapshotId(),
 		Background:     message.Background,
 		Keys:           message.Keys,
+		KeysOnly:       message.KeysOnly,
 		ReadVersion:    message.GetReadVersion(),
 		HasReadVersion: message.ReadVersion != nil,
 	}
@@ -78,6 +80,7 @@ func EncodeScanRequest(request txn.ScanRequest) *seqkvv1.ScanRequest {
 		End:         request.End,
 		Limit:       int32(request.Limit),
 		Reverse:     request.Reverse,
+		KeysOnly:    request.KeysOnly,
 		ReadVersion: encodeOptional(request.ReadVersion, request.HasReadVersion),
 	}
 }
@@ -92,6 +95,7 @@ func DecodeScanRequest(message *seqkvv1.ScanRequest) txn.ScanRequest {
 		End:            message.End,
 		Limit:          int(message.Limit),
 		Reverse:        message.Reverse,
+		KeysOnly:       message.KeysOnly,
 		ReadVersion:    message.GetReadVersion(),
 		HasReadVersion: message.ReadVersion != nil,
 	}
@@ -110,6 +114,7 @@ func EncodeTransaction(transaction *txn.Transaction) *seqkvv1.CommitRequest {
 		Mutations:      appendScript(mapSlice(transaction.Mutations, encodeMutation), transaction.Script),
 		Background:     transaction.Background,
 		FirstAttempt:   transaction.FirstAttempt,
+		Label:          transaction.Label,
 	}
 }
 
@@ -140,6 +145,7 @@ func DecodeTransaction(message *seqkvv1.CommitRequest) (*txn.Transaction, error)
 		Script:         script,
 		Background:     message.Background,
 		FirstAttempt:   message.FirstAttempt,
+		Label:          message.Label,
 	}, nil
 }
 

@@ -2,6 +2,7 @@ package grpc
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"io"
@@ -145,12 +146,13 @@ func (w *watchStream) serveLines(request *http.Request) {
 			w.Header().Set("Content-Type", "application/jsonl")
 		}
 		hasStarted = true
-		line, err := codec.Marshal(response)
-		if err == nil {
-			_, err = w.Write(append(line, '\n'))
-		}
-		w.Flush()
-		return err
+		defer w.Flush()
+		// The whole encoded size counts, as in Write, although only a part of it exists at a time.
+		event := response.message.(*seqkvv1.WatchResponse)
+		encodedBytes := base64.StdEncoding.EncodedLen(event.SizeVT())
+		w.Charge.Force(encodedBytes)
+		defer w.Charge.Force(-encodedBytes)
+		return writeEventLine(w.httpCall, event)
 	})
 	if !hasStarted {
 		writeError(w, request, err)

@@ -27,6 +27,12 @@ var handlers = [...]handler{
 	frontend.MethodReleaseSnapshot:  newHandler(serveReleaseSnapshot),
 	frontend.MethodGetStatus:        newHandler(serveGetStatus),
 	frontend.MethodGetTop:           newHandler(serveGetTop),
+	frontend.MethodCreateConsumer:   newHandler(serveCreateConsumer),
+	frontend.MethodDeleteConsumer:   newHandler(serveDeleteConsumer),
+	frontend.MethodListConsumers:    newHandler(serveListConsumers),
+	frontend.MethodConsume:          newHandler(serveConsume),
+	frontend.MethodHistory:          newHandler(serveHistory),
+	frontend.MethodScanAsOf:         newHandler(serveScanAsOf),
 	// Each protocol serves the stream itself.
 	frontend.MethodWatch: {newRequest: func() convert.Message { return &seqkvv1.WatchRequest{} }},
 }

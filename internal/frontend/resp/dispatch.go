@@ -59,6 +59,13 @@ var commandSpecs = addOperationSpecs(map[string]*commandSpec{
 	"SEQKV.WATCH":         {maxArguments: unlimited, serveNative: serveNativeWatch},
 	"SEQKV.NEWID":         {serveNative: serveNewID},
 
+	"SEQKV.CREATECONSUMER": {minArguments: 1, maxArguments: unlimited, serveNative: serveCreateConsumer},
+	"SEQKV.DELETECONSUMER": {minArguments: 1, maxArguments: 1, serveNative: serveDeleteConsumer},
+	"SEQKV.CONSUME":        {minArguments: 2, maxArguments: unlimited, serveNative: serveConsume},
+
+	"SEQKV.HISTORY":  {maxArguments: unlimited, serveNative: serveHistory},
+	"SEQKV.SCANASOF": {minArguments: 2, maxArguments: unlimited, serveNative: serveScanAsOf},
+
 	"SEQKV.CREATESNAPSHOT":  {serveNative: serveCreateSnapshot},
 	"SEQKV.RELEASESNAPSHOT": {minArguments: 1, maxArguments: 1, serveNative: serveReleaseSnapshot},
 })

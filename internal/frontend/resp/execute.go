@@ -15,6 +15,8 @@ const (
 	// defaultResolveTimeout limits the outcome queries after a commit without an answer.
 	defaultResolveTimeout = 30 * time.Second
 	resolveRetryDelay     = 50 * time.Millisecond
+	// maxUnneededValues is the number of values that a read fetches needlessly, to save a second round trip.
+	maxUnneededValues = 16
 )
 
 var (
@@ -61,7 +63,7 @@ func (c *connection) executeWithRetries(e *execution) error {
 	}
 }
 
-// executeAttempt takes at most one read and one commit. It returns errConflict if another attempt can succeed.
+// executeAttempt takes at most one snapshot and one commit. It returns errConflict if another attempt can succeed.
 func (c *connection) executeAttempt(e *execution) error {
 	e.script = script{operations: e.operations, commands: e.commands, replies: encoder{isRESP3: c.replies.isRESP3}}
 	e.addResults = nil
@@ -74,7 +76,7 @@ func (c *connection) executeAttempt(e *execution) error {
 	}
 	err := c.resolveEarlierCommit()
 	if err == nil && len(readKeys) > 0 {
-		s.snapshot, err = c.session.Read(c.server.ctx, txn.ReadRequest{Keys: readKeys})
+		s.snapshot, err = c.readSnapshot(readKeys, s.listValueIndexes())
 	}
 	if err == nil {
 		err = s.evaluate()
@@ -109,6 +111,35 @@ func (c *connection) executeAttempt(e *execution) error {
 		e.readsIncrements = true
 	}
 	return errConflict
+}
+
+// readSnapshot reads keys, with at least the values of those at valueIndexes.
+func (c *connection) readSnapshot(keys [][]byte, valueIndexes []int) (*txn.ReadResponse, error) {
+	if unneededCount := len(keys) - len(valueIndexes); len(valueIndexes) > 0 && unneededCount <= maxUnneededValues {
+		snapshot, err := c.session.Read(c.server.ctx, txn.ReadRequest{Keys: keys})
+		if unneededCount == 0 || !txn.IsResultTooLarge(err) {
+			return snapshot, err
+		}
+	}
+	// The first read has all keys, because only a fresh one waits for the deletion of those that have expired.
+	snapshot, err := c.session.Read(c.server.ctx, txn.ReadRequest{Keys: keys, KeysOnly: true})
+	if err != nil || len(valueIndexes) == 0 {
+		return snapshot, err
+	}
+	request := txn.ReadRequest{ReadVersion: snapshot.ReadVersion, HasReadVersion: true}
+	for _, index := range valueIndexes {
+		request.Keys = append(request.Keys, keys[index])
+	}
+	values, err := c.session.Read(c.server.ctx, request)
+	if errors.Is(err, txn.ErrSnapshotExpired) {
+		return nil, errConflict
+	} else if err != nil {
+		return nil, err
+	}
+	for position, index := range valueIndexes {
+		snapshot.Entries[index].Value = values.Entries[position].Value
+	}
+	return snapshot, nil
 }
 
 // commitAndResolve commits transaction under a new ID, and queries its outcome if there is no answer.

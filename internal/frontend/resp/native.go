@@ -72,16 +72,14 @@ func hasSameFailure(transaction *txn.Transaction, current txn.Item, failure *txn
 	return other != nil && other.Reason == failure.Reason && other.Index == failure.Index && other.Number == failure.Number
 }
 
-// readForTransaction reads keys as transaction sees them. It returns an outcome instead if the
+// readForTransaction serves request, which has no version, as transaction sees it. It returns an outcome instead if the
 // snapshot decides the transaction. It indexes the mutations in writes, which must be empty.
 func readForTransaction(
-	ctx context.Context, session *frontend.Session, transaction *txn.Transaction, snapshotID string, keys [][]byte,
+	ctx context.Context, session *frontend.Session, transaction *txn.Transaction, request txn.ReadRequest,
 	writes *overlay.Index,
 ) (*txn.ReadResponse, *txn.Outcome, error) {
-	request := txn.ReadRequest{
-		Keys: keys, ReadVersion: transaction.ReadVersion, HasReadVersion: transaction.HasReadVersion,
-		SnapshotID: snapshotID,
-	}
+	keys := request.Keys
+	request.ReadVersion, request.HasReadVersion = transaction.ReadVersion, transaction.HasReadVersion
 	if len(transaction.IdempotencyKey) > 0 {
 		request.Keys = append(slices.Clip(keys), transaction.IdempotencyKey)
 	}
@@ -102,7 +100,7 @@ func readForTransaction(
 		valueBytes := 0
 		for index := range response.Entries {
 			if failure := writes.ApplyTo(&response.Entries[index]); failure != nil {
-				outcome, err := decideFailure(ctx, session, transaction, snapshotID, failure)
+				outcome, err := decideFailure(ctx, session, transaction, request.SnapshotID, failure)
 				return nil, outcome, err
 			}
 			valueBytes += len(response.Entries[index].Value)
@@ -129,7 +127,8 @@ func serveNativeRead(ctx context.Context, session *frontend.Session, arguments [
 		return err
 	}
 	var writes overlay.Index
-	response, outcome, err := readForTransaction(ctx, session, &transaction, parser.snapshotID, keys, &writes)
+	request := txn.ReadRequest{Keys: keys, SnapshotID: parser.snapshotID, KeysOnly: parser.isKeysOnly}
+	response, outcome, err := readForTransaction(ctx, session, &transaction, request, &writes)
 	if response == nil {
 		return reply.writeOutcomeUnlessError(outcome, err)
 	}
@@ -159,7 +158,7 @@ func scanForTransaction(
 		return nil, nil, err
 	}
 	if len(transaction.IdempotencyKey) > 0 {
-		response, outcome, err := readForTransaction(ctx, session, transaction, request.SnapshotID, nil, writes)
+		response, outcome, err := readForTransaction(ctx, session, transaction, txn.ReadRequest{SnapshotID: request.SnapshotID}, writes)
 		if response == nil {
 			return nil, outcome, err
 		}
@@ -169,7 +168,7 @@ func scanForTransaction(
 		page, err := session.Scan(ctx, txn.ScanRequest{
 			Start: pageRange.Start, End: pageRange.End, Limit: limit, Reverse: request.Reverse,
 			ReadVersion: transaction.ReadVersion, HasReadVersion: transaction.HasReadVersion,
-			SnapshotID: request.SnapshotID,
+			SnapshotID: request.SnapshotID, KeysOnly: request.KeysOnly,
 		})
 		if err == nil {
 			transaction.ReadVersion, transaction.HasReadVersion = page.ReadVersion, true
@@ -213,7 +212,7 @@ func serveNativeScan(ctx context.Context, session *frontend.Session, arguments [
 	if err := parser.parseStatements(&transaction, &request); err != nil {
 		return err
 	}
-	request.SnapshotID = parser.snapshotID
+	request.SnapshotID, request.KeysOnly = parser.snapshotID, parser.isKeysOnly
 	if err := skipScannedKeys(&request, parser.continueKey); err != nil {
 		return err
 	}
@@ -255,6 +254,8 @@ func serveCommit(ctx context.Context, session *frontend.Session, arguments [][]b
 	}
 	if parser.snapshotID != "" {
 		return txn.ErrInvalidArgument.Withf("SNAPSHOT is not valid in a commit, because a long snapshot is read-only")
+	} else if parser.isKeysOnly {
+		return txn.ErrInvalidArgument.Withf("KEYS-ONLY is not valid in a commit")
 	}
 	if err := reply.charge.Add(frontend.GetDecodedBytes(transaction)); err != nil {
 		return err

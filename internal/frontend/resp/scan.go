@@ -135,7 +135,7 @@ func (c *connection) serveScan(arguments [][]byte) error {
 		if err := c.resolveEarlierCommit(); err != nil {
 			return err
 		}
-		request := txn.ScanRequest{Start: pageRange.Start, End: pageRange.End, Limit: options.rowLimit}
+		request := txn.ScanRequest{Start: pageRange.Start, End: pageRange.End, Limit: options.rowLimit, KeysOnly: true}
 		page, err := c.session.Scan(c.server.ctx, request)
 		if err != nil {
 			return err

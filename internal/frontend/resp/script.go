@@ -91,6 +91,20 @@ func (s *script) planReads(readsIncrements bool) (readKeys [][]byte) {
 	return readKeys
 }
 
+// listValueIndexes returns the indexes of the keys whose values the script needs, in the result of planReads.
+func (s *script) listValueIndexes() (indexes []int) {
+	readIndex := 0
+	for index := range s.states {
+		if dependency := s.states[index].dependency; dependency != rediscommand.DependsOnNothing {
+			if dependency == rediscommand.DependsOnValue {
+				indexes = append(indexes, readIndex)
+			}
+			readIndex++
+		}
+	}
+	return indexes
+}
+
 // evaluate computes the mutations and the replies from the snapshot.
 func (s *script) evaluate() error {
 	if s.snapshot != nil {
@@ -194,11 +208,11 @@ func (s *script) addChecks(transaction *txn.Transaction) {
 	for _, item := range s.snapshot.Entries {
 		condition := txn.Condition{Key: item.Key}
 		switch dependency := s.getState(item.Key).dependency; {
-		case dependency == rediscommand.DependsOnValue && ownsReadVersion:
+		case dependency >= rediscommand.DependsOnVersion && ownsReadVersion:
 			transaction.ReadVersion, transaction.HasReadVersion = s.snapshot.ReadVersion, true
 			transaction.ReadKeys = append(transaction.ReadKeys, item.Key)
 			continue
-		case dependency == rediscommand.DependsOnValue:
+		case dependency >= rediscommand.DependsOnVersion:
 			condition.Kind, condition.Version = txn.ConditionVersion, item.Version
 		case item.Exists:
 			condition.Kind = txn.ConditionExists

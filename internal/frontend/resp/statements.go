@@ -16,6 +16,7 @@ type statementParser struct {
 	// snapshotID and continueKey are the arguments of SNAPSHOT and CONTINUE.
 	snapshotID  string
 	continueKey []byte
+	isKeysOnly  bool
 }
 
 func (p *statementParser) fail(format string, arguments ...any) {
@@ -99,6 +100,8 @@ func (p *statementParser) parseStatements(transaction *txn.Transaction, scan *tx
 			transaction.ReadVersion, transaction.HasReadVersion = p.takeUnsigned(), true
 		case "SNAPSHOT":
 			p.takeSnapshot(transaction)
+		case "KEYS-ONLY":
+			p.isKeysOnly = true
 		case "IDEMPOTENCY-KEY":
 			p.checkFirstUse(transaction.IdempotencyKey != nil)
 			transaction.IdempotencyKey = p.takeBytes()
@@ -122,6 +125,9 @@ func (p *statementParser) parseStatements(transaction *txn.Transaction, scan *tx
 		case "IDEMPOTENCY-TTL":
 			p.checkFirstUse(transaction.IdempotencyTTL != 0)
 			transaction.IdempotencyTTL = p.takeTTL()
+		case "LABEL":
+			p.checkFirstUse(transaction.Label != "")
+			transaction.Label = string(p.takeBytes())
 		case "DELETE":
 			addMutation(txn.Mutation{Kind: txn.MutationDelete, Key: p.takeBytes()})
 		case "DELETE-RANGE":
@@ -148,6 +154,9 @@ func (p *statementParser) parseStatements(transaction *txn.Transaction, scan *tx
 		if len(transaction.Mutations)+len(transaction.Conditions)+len(transaction.ReadRanges) > txn.MaxOperations {
 			p.fail("transaction exceeds the limit of %d operations", txn.MaxOperations)
 		}
+	}
+	if p.isKeysOnly && (len(transaction.Mutations) > 0 || transaction.IdempotencyKey != nil) {
+		p.fail("KEYS-ONLY cannot be combined with mutations or IDEMPOTENCY-KEY")
 	}
 	return p.err
 }

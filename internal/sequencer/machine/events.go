@@ -47,6 +47,9 @@ const (
 	maxMessageBytes = 2 << 20
 	// messageOverheadBytes is the memory of a stream message apart from its content.
 	messageOverheadBytes = 1 << 10
+	// minBacklogEntries is the size of a chunk that shows a backlog before the drain. A full chunk of trades has about
+	// 1,100, which is less than a full batch.
+	minBacklogEntries = 512
 )
 
 func getMessageBytes(contentBytes int) int {
@@ -54,7 +57,7 @@ func getMessageBytes(contentBytes int) int {
 }
 
 func getBatchBytes(batch *pb.Batch) int {
-	contentBytes := len(batch.Results)
+	contentBytes := len(batch.Results) + len(batch.PreviousValues)
 	for _, key := range batch.ExpiredKeys {
 		contentBytes += len(key)
 	}
@@ -73,7 +76,7 @@ func (m *Machine) DeliverChunk(stream Stream, chunk *pb.Chunk, deliver func(even
 		segment.HashPrefixes(m.prefixRules.Load())
 		event := segmentEvent{
 			stream: stream, start: chunk.Start + uint64(index), segment: segment,
-			guard: chunk.Guard, committed: chunk.Committed,
+			guard: chunk.Guard, committed: chunk.Committed, isDrainBehind: len(chunk.Entries) >= minBacklogEntries,
 		}
 		index += segment.Len()
 		if err := deliver(event, getMessageBytes(segment.GetSize())); err != nil {
@@ -120,6 +123,8 @@ type segmentEvent struct {
 	guard *pb.Guard
 	// committed is pb.Chunk.Committed.
 	committed *pb.Guard
+	// isDrainBehind says that the chunk had minBacklogEntries.
+	isDrainBehind bool
 }
 
 // batchEvent has the next batch of a Follow.

@@ -21,6 +21,9 @@ var (
 	prefetchSeconds = StageSeconds.WithLabelValues("prefetch")
 	commitSeconds   = StageSeconds.WithLabelValues("commit")
 
+	// CommitLatencies has, for each committed transaction, the time from the oldest enqueue of its batch until that is durable.
+	CommitLatencies metrics.Distribution
+
 	batchEntries = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
 		Name: "seqkv_sequencer_batch_entries", Help: "Queue entries per batch.",
 		Buckets: prometheus.ExponentialBuckets(1, 2, 12),

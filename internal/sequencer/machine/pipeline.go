@@ -32,7 +32,12 @@ type pendingBatch struct {
 	*resolver.Batch
 	spans []*pb.Span
 	guard *pb.Guard
-	// releaseVerdicts is set once the batch is resolved.
+	// enqueueTime is that of the oldest entry, on the monotonic clock.
+	enqueueTime time.Duration
+	// unsent is the write of a resolved batch until it is passed to Commit, and previousReads the progress toward that.
+	unsent        *pb.Batch
+	previousReads prefetchProgress
+	// releaseVerdicts is set once the batch is sent.
 	releaseVerdicts func()
 	prefetchProgress
 	// waitingCount and readyCount are the last result of Resolver.CountWaiting.
@@ -44,14 +49,17 @@ type pipeline struct {
 	backgroundReader
 	detachedReader
 	jobMeter
+	recordingSelection
 	// batches[i] has sequence acknowledgedSequence+1+i. The first resolvedCount are in flight.
 	batches              []pendingBatch
 	resolvedCount        int
 	acknowledgedSequence uint64
 	// lastProgress is the time of the last acknowledgement or of the last cut into an empty pipeline.
 	lastProgress time.Duration
-	lastCut      time.Duration
-	pacer        flow.Pacer
+	// lastPreviousReadTime is when the oldest batch last received previous values.
+	lastPreviousReadTime time.Duration
+	lastCut              time.Duration
+	pacer                flow.Pacer
 	// isBacklogged says that the last cut left entries in the queue.
 	isBacklogged bool
 	queueMeter   flow.QueueMeter
@@ -80,9 +88,9 @@ func (m *Machine) publish(verdicts []store.Verdict) {
 	}
 }
 
-// isStuck reports whether work has waited for a lease duration without any batch committing.
+// isStuck reports whether work has waited for a lease duration without any batch committing or receiving previous values.
 func (m *Machine) isStuck() bool {
-	return len(m.batches) > 0 && m.now.Monotonic-m.lastProgress > m.leaseDuration
+	return len(m.batches) > 0 && m.now.Monotonic-max(m.lastProgress, m.lastPreviousReadTime) > m.leaseDuration
 }
 
 func (m *Machine) advancePipeline() {
@@ -92,7 +100,9 @@ func (m *Machine) advancePipeline() {
 		m.advanceProbe()
 		m.advanceBackgroundRead()
 	}
+	m.selectRecordedKeys()
 	m.resolver.ObserveTime(m.now)
+	m.sendBatches()
 	if m.phase == PhaseHolding && !m.cutBulkStep() && m.shouldCut() {
 		m.cutBatch()
 		m.requestStep()
@@ -149,10 +159,11 @@ func (m *Machine) cutBatch() {
 	b := m.resolver.NewBatch()
 	spans, oldestTime := m.queue.fill(b, m.config.Limits.BatchEntries, m.now.Cluster)
 	m.isBacklogged = m.queue.entryCount > 0
-	// A full batch also shows a backlog in the drain, which has not reached m.queue.
-	m.queueMeter.ObserveDeparture(time.Time{}.Add(m.now.Monotonic),
-		time.Duration(m.now.Cluster-oldestTime)*time.Microsecond, m.isBacklogged || b.IsFull())
-	m.batches = append(m.batches, pendingBatch{Batch: b, spans: spans})
+	// A full batch or a large chunk also shows a backlog in the drain, which has not reached m.queue.
+	hasBacklog := m.isBacklogged || b.IsFull() || m.queue.isDrainBehind
+	queueDelay := time.Duration(m.now.Cluster-oldestTime) * time.Microsecond
+	m.queueMeter.ObserveDeparture(time.Time{}.Add(m.now.Monotonic), queueDelay, hasBacklog)
+	m.batches = append(m.batches, pendingBatch{Batch: b, spans: spans, enqueueTime: m.now.Monotonic - max(queueDelay, 0)})
 	m.startPrefetch(len(m.batches)-1, m.resolver.Prepare(b))
 	if b.Len() > 0 {
 		batchEntries.Observe(float64(b.Len()))
@@ -177,10 +188,9 @@ func (m *Machine) resolveBatch() {
 	if m.resolver.MayHaveDeadlines() || m.now.Lag != 0 {
 		write.CommitClock = m.expiryClock.describe(m.now)
 	}
-	b.stageStart = m.now.Monotonic
+	b.unsent = write
 	m.resolvedCount++
-	b.releaseVerdicts = m.holdVerdicts(write, b.Verdicts)
-	m.environment.Commit(write)
+	m.sendBatches()
 	m.observeJobs(b.Batch, write)
 	windowBytes.Set(float64(m.resolver.GetWindowBytes()))
 }
@@ -202,6 +212,7 @@ func (e CommitEvent) applyTo(m *Machine) {
 			m.pacer.ObserveRoundTrip(m.now.Monotonic - b.stageStart)
 			updateMean(&m.meanCommitDuration, m.now.Monotonic-b.stageStart)
 			commitSeconds.Observe((m.now.Monotonic - b.stageStart).Seconds())
+			CommitLatencies.Observe(m.now.Monotonic-b.enqueueTime, b.Counts[txn.StatusCommitted])
 		}
 		if m.queue.guard == b.guard {
 			m.queue.guard = nil

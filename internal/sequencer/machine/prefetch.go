@@ -116,6 +116,10 @@ func (e ReadEvent) applyTo(m *Machine) {
 		m.supplyProbe(e)
 		return
 	}
+	if e.Sequence&previousSequenceFlag != 0 {
+		m.supplyPreviousValues(e)
+		return
+	}
 	index := e.Sequence - m.acknowledgedSequence - 1
 	if m.phase >= PhaseVacating || m.supplyDetachedRead(e) || index >= uint64(len(m.batches)) ||
 		m.batches[index].prefetch != prefetchPending {

@@ -23,6 +23,8 @@ type queue struct {
 	// nextPartition is the first partition of the next batch. It rotates so that the byte limit
 	// of a batch does not favor any partition.
 	nextPartition int
+	// isDrainBehind is that of any segment in the last batch.
+	isDrainBehind bool
 	// guard names the last entries that were drained before they were durable. It is nil once a batch
 	// with it has committed. See drainEarly.
 	guard *pb.Guard
@@ -125,12 +127,13 @@ func (q *queue) getFairShare(maxEntries int) uint64 {
 // fill moves entries to b until it is full. It returns their spans and the oldest enqueue time.
 func (q *queue) fill(b *resolver.Batch, maxEntries int, clusterTime int64) (spans []*pb.Span, oldestTime int64) {
 	share := q.getFairShare(maxEntries)
-	oldestTime = clusterTime
+	oldestTime, q.isDrainBehind = clusterTime, false
 	for offset := range q.partitions {
 		index := (q.nextPartition + offset) % len(q.partitions)
 		p := q.partitions[index]
 		start := p.cursor
 		for end := min(p.end, start+share); p.cursor < end && b.CanAdd(p.segments[0].segment); {
+			q.isDrainBehind = q.isDrainBehind || p.segments[0].isDrainBehind
 			oldestTime = min(oldestTime, q.moveEntry(p, b))
 		}
 		if p.cursor > start {

@@ -27,16 +27,22 @@ type Batch struct {
 	// BulkLoad makes a batch without entries the next step of that load.
 	BulkLoad *pb.BulkLoad
 
+	// Previous is set by Resolve if the batch writes a recorded key. The write is incomplete until it has no more reads.
+	Previous *PreviousValues
+
 	batchScripts
 
+	recordedKeys txn.RangeSet
+	// firstVersion is set by Resolve.
+	firstVersion         uint64
 	maxEntries, maxBytes int
 	items                []*item
 	size                 int
 	// finishedSegments has the segments whose last entry is in this batch. Earlier batches are
 	// released first, so this one releases them.
 	finishedSegments []*Segment
-	// operands has, per item, the idempotency key, the conditions, the adds and then the keys of the script. With
-	// HasExpiryChecks, the other keys of all items follow.
+	// operands has, per item, the idempotency key, the conditions, the adds, the keys of the script and then the other
+	// recorded keys. With HasExpiryChecks, the other keys of all items follow.
 	operands    []operand
 	rangeChecks []rangeCheck
 	// rangeCheckBytes is the size of the rows that the scans of rangeChecks have returned.
@@ -105,7 +111,7 @@ func (b *Batch) Add(segment *Segment) (enqueueTime int64) {
 	if it.isMalformed {
 		b.MalformedCount++
 	}
-	if it.hasOperands {
+	if it.hasOperands || (len(b.recordedKeys) > 0 && !it.isAborted) {
 		b.addOperands(it)
 	}
 	return it.enqueueTime
@@ -128,6 +134,9 @@ func (b *Batch) addOperands(it *item) {
 	}
 	if t.Script != nil {
 		b.addScriptOperands(it)
+	}
+	if len(b.recordedKeys) > 0 {
+		b.addRecordedOperands(it)
 	}
 	it.endOperand = len(b.operands)
 }

@@ -94,12 +94,16 @@ func (r *Resolver) CountWaiting(b *Batch) (waitingCount, readyCount int) {
 
 // Detach lets the oldest prepared batch, b, be resolved without its missing reads. Resolve must follow directly. The
 // results of its outstanding requests, if it has any, must then be passed to SupplyDetached. Detach returns nil at a
-// limit, and if the reads are for a large entry or for expiry checks, which have their own limits.
+// limit, and if the reads are for a large entry or for expiry checks, which have their own limits. It also does
+// if an overdue entry lacks only its outcome: its node may be gone, so that no resend would get it aborted.
 func (r *Resolver) Detach(b *Batch) *DetachedRead {
 	q := &r.detached
 	if b.HasExpiryChecks || r.needsExpiryChecks(b) || len(q.unreleased) >= maxDetachedReads ||
 		q.size >= maxDetachedBytes || q.entryCount >= maxWaitingEntries ||
-		slices.ContainsFunc(b.items, func(it *item) bool { return it.size >= largeEntryBytes && r.isWaiting(b, it) }) {
+		slices.ContainsFunc(b.items, func(it *item) bool {
+			return (it.size >= largeEntryBytes && r.isWaiting(b, it)) ||
+				(it.entry != nil && isOverdue(it.enqueueTime, r.clusterTime) && b.awaitsOutcome(it))
+		}) {
 		return nil
 	}
 	read := newDetachedRead(b)

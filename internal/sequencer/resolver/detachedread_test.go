@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
@@ -104,4 +107,41 @@ func TestPipelineEqualsSerialExecutionWithDetachedReads(t *testing.T) {
 	sequencertest.RunSeeds(t, 200, expectedCases, func(seed uint64) (map[string]int, error) {
 		return runProperty(seed, propertyOptions{hasDeadlines: seed%8 == 1, hasScripts: seed%4 == 2, detachesReads: true})
 	})
+}
+
+// The node of an entry from before an outage may be gone, so only its own batch can abort it.
+func TestOverdueEntryKeepsItsBatchUntilItsOutcomeIsRead(t *testing.T) {
+	for queueWait, expectsDetach := range map[time.Duration]bool{time.Second: true, 2 * txn.MaxQueueWait: false} {
+		now := resolver.Time{Cluster: sequencertest.StartTime + queueWait.Microseconds()}
+		successor := resolver.New(resolver.DefaultLimits, &pb.State{Sequence: 1, Version: 1, MaxIdTime: now.Cluster}, 2)
+		t.Cleanup(successor.Close)
+		successor.ObserveTime(now)
+		b := fillBatch(successor, encode(txn.Transaction{}))
+		requests := successor.Prepare(b)
+		require.Len(t, requests, 1)
+		require.Len(t, requests[0].OutcomeIds, 1)
+		require.Equal(t, expectsDetach, successor.Detach(b) != nil, "queue wait %s", queueWait)
+	}
+}
+
+func TestOnlyAResendInheritsTheWaitOfAnEntryThatWasSkipped(t *testing.T) {
+	skipped := txn.Transaction{
+		ID: txn.NewID(sequencertest.StartTime), Mutations: []txn.Mutation{{Kind: txn.MutationAdd, Key: []byte("key"), Delta: 1}},
+	}
+	other := skipped
+	other.Mutations = []txn.Mutation{{Kind: txn.MutationAdd, Key: []byte("key"), Delta: 2}}
+	for resent, expectedAbortCount := range map[*txn.Transaction]int{&skipped: 1, &other: 0} {
+		r, now := newResolver(t, resolver.DefaultLimits), startTime
+		for index, transaction := range []*txn.Transaction{&skipped, resent} {
+			r.ObserveTime(now)
+			b := r.NewBatch()
+			addEntry(b, encode(*transaction), now.Cluster)
+			require.NotEmpty(t, r.Prepare(b))
+			r.AbandonPrefetch(b)
+			r.Resolve(now, 1)
+			require.Equal(t, index*expectedAbortCount, b.Counts[txn.StatusAborted])
+			r.Acknowledge()
+			now.Cluster += 2 * txn.MaxQueueWait.Microseconds()
+		}
+	}
 }

@@ -26,7 +26,9 @@ func (r *Resolver) listUnknownIDs(b *Batch) {
 		if it.entry == nil || it.isNew || b.earlierOutcomes[id] != nil || id.Time() < r.horizon {
 			continue
 		}
-		if _, isDeferred := r.deferredIDs[id]; !isDeferred {
+		if record := r.takeoverOutcomes.byID[id]; record != nil {
+			b.earlierOutcomes[id] = record
+		} else if _, isDeferred := r.deferredIDs[id]; !isDeferred {
 			ids = append(ids, bytes.Clone(id[:]))
 		}
 	}

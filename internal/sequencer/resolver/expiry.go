@@ -52,7 +52,7 @@ func (r *Resolver) ObserveTime(now Time) {
 func (r *Resolver) observeBatchTime(now int64) {
 	q := &r.deadlines
 	r.isExpiryBehind = q.mayHaveDeadlines() &&
-		(q.cursorTime <= now || q.subtractDue(r.limits.ExpiryKeys, 0, now, r.window.floor) < 0)
+		(q.cursorTime <= now || q.subtractDue(r.getExpiryKeys(), 0, now, r.window.floor) < 0)
 }
 
 // getBatchTime returns now, unless an earlier holder's clock was ahead. The store drops the index entries
@@ -194,7 +194,7 @@ func (r *Resolver) expireKeys(b *Batch) {
 			r.expiredBytes += operationBytes + len(b.operands[index].key)
 		}
 	}
-	for weight := 0; weight < r.limits.ExpiryKeys && r.canExpireMore() && q.getFirstTime() <= write.Time; {
+	for weight := 0; weight < r.getExpiryKeys() && r.canExpireMore() && q.getFirstTime() <= write.Time; {
 		weight += q.heap[0].getWeight()
 		if d := q.pop(); d.asOf >= r.window.floor {
 			r.expireIfUnchanged(d)
@@ -253,6 +253,7 @@ func (r *Resolver) expireIfDue(hash uint64, key []byte, expireTime int64) {
 	if expireTime != 0 && expireTime <= r.write.Time {
 		r.write.ExpiredKeys = append(r.write.ExpiredKeys, bytes.Clone(key))
 		r.expiredBytes += operationBytes + len(key)
+		r.recordKey(hash, key)
 		r.window.appendExpiry(hash, key)
 	}
 }

@@ -67,6 +67,9 @@ func (r *Resolver) execute(b *Batch, it *item, clusterTime int64) {
 	}
 	outcome.Status = txn.StatusCommitted
 	r.write.AddExpiries = append(r.write.AddExpiries, r.addExpiries...)
+	if len(r.recordedKeys) > 0 {
+		r.recordWrites(it)
+	}
 	r.window.commit(it, outcome.AddResults, r.write, &r.addExpiries)
 	if t.Script != nil {
 		r.commitScript(b, it, scriptWrites)

@@ -148,15 +148,22 @@ func (r *Resolver) deferAfterTimeout(it *item, clusterTime int64) bool {
 	return true
 }
 
-// rememberFirstEnqueue returns the earliest known enqueue time of the ID of it.
+// requestKey identifies a transaction and its resends. Other content with its ID has not waited with it.
+type requestKey struct {
+	id   txn.ID
+	hash txn.Hash
+}
+
+// rememberFirstEnqueue returns the earliest known enqueue time of the ID and content of it.
 func (r *Resolver) rememberFirstEnqueue(it *item) int64 {
-	if first, ok := r.firstEnqueueTimes[it.transaction.ID]; ok && first <= it.enqueueTime {
+	key := requestKey{it.transaction.ID, it.entry.Hash()}
+	if first, ok := r.firstEnqueueTimes[key]; ok && first <= it.enqueueTime {
 		return first
 	}
 	if len(r.firstEnqueueTimes) == maxDeferredIDs {
 		clear(r.firstEnqueueTimes)
 	}
-	r.firstEnqueueTimes[it.transaction.ID] = it.enqueueTime
+	r.firstEnqueueTimes[key] = it.enqueueTime
 	return it.enqueueTime
 }
 
@@ -282,7 +289,7 @@ func (r *Resolver) Supply(b *Batch, results []*pb.ReadResult) (err error) {
 		switch {
 		case resultErr != nil && len(request.OutcomeIds) > 0:
 			r.abandonOutcomeRead(b)
-		case exceedsScriptRequest(request, result):
+		case exceedsMaxBytes(request, result):
 			b.scriptValues.exceedsRequests, resultErr = true, nil
 		case resultErr != nil:
 		case request.Scan != nil:

@@ -33,7 +33,7 @@ type Limits struct {
 	LeafRecords int
 	// IDBits is the number of transaction IDs that the duplicate filter holds. The minimum is 3.
 	IDBits int
-	// CacheBytes bounds the cache of prefetched values.
+	// CacheBytes bounds the cache of prefetched values, and separately the outcomes that are kept after a takeover.
 	CacheBytes int
 	// ExpiryKeys is the number of deadlines that one batch handles and that one read loads.
 	ExpiryKeys int
@@ -109,11 +109,12 @@ type Resolver struct {
 	reservations  reservation.Table
 	replayedSkips replayedSkips
 	// takeoverTime is the cluster time of the first Resolve.
-	takeoverTime int64
+	takeoverTime     int64
+	takeoverOutcomes takeoverOutcomes
 	// deferredIDs has IDs that were deferred and have no outcome in any batch up to sequence.
 	deferredIDs map[txn.ID]struct{}
-	// firstEnqueueTimes has IDs that this or an earlier holder may have deferred after a prefetch timeout.
-	firstEnqueueTimes map[txn.ID]int64
+	// firstEnqueueTimes has entries that this or an earlier holder may have deferred after a prefetch timeout.
+	firstEnqueueTimes map[requestKey]int64
 	unreadable        unreadableIDs
 	backgroundReads   backgroundReads
 	detached          detachedReads
@@ -122,6 +123,7 @@ type Resolver struct {
 	reservation *reservation.Reservation
 
 	scriptState
+	recording
 
 	prepared, unacknowledged, spareBatches []*Batch
 
@@ -155,7 +157,7 @@ func New(limits Limits, state *pb.State, seed uint64) *Resolver {
 		deferredIDs:   map[txn.ID]struct{}{},
 		deadlines:     deadlineQueue{expiredThrough: state.ExpiredThrough, maxExpireTime: state.MaxExpireTime},
 	}
-	r.firstEnqueueTimes, r.unreadable.origins = map[txn.ID]int64{}, map[txn.ID][]uint64{}
+	r.firstEnqueueTimes, r.unreadable.origins = map[requestKey]int64{}, map[txn.ID][]uint64{}
 	r.detached.byID = map[txn.ID]*waitingEntry{}
 	r.deadlines.restart(state.ExpiredThrough+1, state.Sequence)
 	return r
@@ -185,11 +187,12 @@ func (r *Resolver) GetPrefixRules() *PrefixRules { return r.window.prefixes.rule
 func (r *Resolver) NewBatch() *Batch {
 	if last := len(r.spareBatches) - 1; last >= 0 {
 		b := r.spareBatches[last]
-		r.spareBatches = r.spareBatches[:last]
+		r.spareBatches, b.recordedKeys = r.spareBatches[:last], r.recordedKeys
 		return b
 	}
 	return &Batch{
 		maxEntries: r.limits.BatchEntries, maxBytes: r.limits.BatchBytes, earlierOutcomes: map[txn.ID]txn.Record{},
+		recordedKeys: r.recordedKeys,
 	}
 }
 
@@ -209,6 +212,7 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 	r.now = now.Monotonic
 	if r.takeoverTime == 0 {
 		r.takeoverTime = now.Cluster
+		r.takeoverOutcomes = takeoverOutcomes{byID: map[txn.ID]txn.Record{}, endTime: r.now + takeoverOutcomeDuration}
 		r.reservations.TakeOver(r.now)
 	}
 	r.sequence++
@@ -221,7 +225,10 @@ func (r *Resolver) Resolve(now Time, horizon int64) *pb.Batch {
 	if now.Lag != 0 {
 		write.CommitTime = write.Time + now.Lag
 	}
-	r.write = write
+	r.write, r.resolving, b.firstVersion = write, b, write.FirstVersion
+	if len(r.recordedKeys) > 0 {
+		r.indexRecordedOperands(b)
+	}
 	r.window.searchSteps = r.limits.SearchSteps
 	if !r.resolveBulkStep(b) {
 		r.expireKeys(b)
@@ -339,6 +346,7 @@ func (r *Resolver) loadIDBuckets(b *Batch) {
 
 // Acknowledge records that the oldest resolved batch is durable, and reuses its memory.
 func (r *Resolver) Acknowledge() {
+	r.keepOutcomes(r.unacknowledged[0])
 	r.releaseBatch(r.unacknowledged[0])
 	r.unacknowledged = slices.Delete(r.unacknowledged, 0, 1)
 }

@@ -40,7 +40,7 @@ func (r *Resolver) updateReservation(it *item, verdict store.Verdict) bool {
 			r.reservations.AddBacklogLoss(r.attempt, r.now)
 		}
 		r.attempt.ReadVersionAge = r.window.getVersionAge(r.attempt.Transaction.ReadVersion, r.now)
-		return r.delayExcessConflict(verdict) || r.reservations.AddLoss(r.reservation, r.attempt, verdict, r.now)
+		return r.delayExcessConflict(it, verdict) || r.reservations.AddLoss(r.reservation, r.attempt, verdict, r.now)
 	}
 	r.reservations.End(r.reservation)
 	return false

@@ -158,8 +158,8 @@ func (r *Resolver) supplyScriptValue(b *Batch, o *operand, fullValue []byte) {
 	}
 }
 
-// exceedsScriptRequest reports whether result says that the values of request exceed maxScriptRequestBytes.
-func exceedsScriptRequest(request *pb.ReadRequest, result *pb.ReadResult) bool {
+// exceedsMaxBytes reports whether result says that the values of request exceed its MaxBytes.
+func exceedsMaxBytes(request *pb.ReadRequest, result *pb.ReadResult) bool {
 	return len(request.Keys) > 0 && request.MaxBytes > 0 && result.Error != nil &&
 		(result.Error.IsResultTooLarge || errors.Is(wire.DecodeError(result.Error), store.ErrLargeResult))
 }

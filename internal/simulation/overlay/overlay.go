@@ -32,9 +32,8 @@ type Overlay struct {
 	files map[string]string
 }
 
-// New returns the overlay of the simulator with productPatches, whose paths are relative to the
-// module that contains the working directory.
-func New(ctx context.Context, productPatches ...Patch) (*Overlay, error) {
+// New returns the overlay of the simulator for the module that contains the working directory.
+func New(ctx context.Context) (*Overlay, error) {
 	output, err := exec.CommandContext(ctx, "go", "env", "-json", "GOROOT", "GOMOD", "GOMODCACHE", "GOVERSION").Output()
 	if err != nil {
 		return nil, fmt.Errorf("go env: %w", err)
@@ -53,8 +52,7 @@ func New(ctx context.Context, productPatches ...Patch) (*Overlay, error) {
 		moduleRoot: filepath.Dir(settings["GOMOD"]), libraryRoot: filepath.Join(settings["GOROOT"], "src"),
 		files: make(map[string]string),
 	}
-	return o, errors.Join(o.patchLibrary(), o.patchProduct(), o.patchCache(),
-		o.applyPatches(o.moduleRoot, productPatches))
+	return o, errors.Join(o.patchLibrary(), o.patchProduct(), o.patchCache())
 }
 
 func (o *Overlay) readFile(path string) (string, error) {
@@ -80,21 +78,28 @@ func (o *Overlay) visitSources(root string, visit func(path, content string)) er
 	})
 }
 
+// findPatchedFile returns the only file with patch.Original, before the replacement.
+func (o *Overlay) findPatchedFile(root string, patch Patch) (foundPath, foundContent string, err error) {
+	matchCount := 0
+	err = o.visitSources(filepath.Join(root, patch.Path), func(path, content string) {
+		if count := strings.Count(content, patch.Original); count > 0 {
+			matchCount, foundPath, foundContent = matchCount+count, path, content
+		}
+	})
+	if err == nil && matchCount != 1 {
+		err = fmt.Errorf("%s has %d occurrences of %q, expected 1; update the patch",
+			patch.Path, matchCount, patch.Original)
+	}
+	return foundPath, foundContent, err
+}
+
 func (o *Overlay) applyPatches(root string, patches []Patch) error {
 	for _, patch := range patches {
-		matchCount := 0
-		if err := o.visitSources(filepath.Join(root, patch.Path), func(path, content string) {
-			if count := strings.Count(content, patch.Original); count > 0 {
-				matchCount += count
-				o.files[path] = strings.Replace(content, patch.Original, patch.Replacement, 1)
-			}
-		}); err != nil {
+		path, content, err := o.findPatchedFile(root, patch)
+		if err != nil {
 			return err
 		}
-		if matchCount != 1 {
-			return fmt.Errorf("%s has %d occurrences of %q, expected 1; update the patch",
-				patch.Path, matchCount, patch.Original)
-		}
+		o.files[path] = strings.Replace(content, patch.Original, patch.Replacement, 1)
 	}
 	return nil
 }

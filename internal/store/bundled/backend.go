@@ -118,17 +118,16 @@ func (b *Backend) createParts() {
 	b.enqueuer = partition.NewEnqueuer(config.Endpoint, b.cluster.GetView, b.replicas, config.getPendingBytes())
 	b.commitLog = partition.NewCommitLog(b.cluster.GetView, b.replicas)
 	b.retention.Duration = config.FeedRetention
-	b.feed = feed.New(b.ctx, config.Endpoint, b.cluster, b.replicas,
-		feed.Limits{ForwardRate: config.ForwardRate, RoundBytes: config.getRoundBytes()})
+	b.feed = feed.New(b.ctx, config.Endpoint, b.cluster, b.replicas, config.getFeedLimits())
 	b.indexer = recent.NewIndexer(b.feed, config.getRecentWriteBytes())
-	b.barrier = barrier.NewQuorum(b.ctx, b.cluster.GetView, b.replicas, b.indexer)
+	b.barrier = barrier.NewQuorum(b.ctx, b.cluster.GetView, b.replicas, b.indexer, b.enqueuer)
 	exports := shard.NewExportClient(config.Endpoint, config.CopyRate)
 	b.shards = shard.NewManager(shard.Config{
 		Name: b.name, Directory: b.directory,
 		MemoryBytes: config.getStorageBytes(), MinCheckpointInterval: config.minLogAge, CopyRate: config.CopyRate,
 		ScrubInterval: config.ScrubInterval, SourceTimeout: config.RebuildDelay,
-		BalanceInterval: config.BalanceInterval,
-		Cluster:         b.cluster, Feed: b.feed, Barrier: b.barrier, Exports: exports, OnChange: wakeMonitor,
+		BalanceInterval: config.BalanceInterval, MinDumpBytes: config.MinDumpBytes,
+		Cluster: b.cluster, Feed: b.feed, Barrier: b.barrier, Exports: exports, OnChange: wakeMonitor,
 	})
 	b.router = router.New(router.Config{
 		Address: config.Address, Cluster: b.cluster, Barrier: b.barrier,
@@ -139,6 +138,7 @@ func (b *Backend) createParts() {
 		CommitTopology: b.commitLog.CommitTopology, RebuildDelay: config.RebuildDelay,
 		MeasureUsage: b.shards.MeasureUsage, BalanceInterval: config.BalanceInterval,
 		MinShardBytes: config.MinShardBytes, PartitionRate: config.PartitionRate, RelayCount: config.RelayCount,
+		TakeProposalDuration: b.replicas.TakeProposalDuration,
 	})
 }
 
@@ -218,8 +218,8 @@ func (b *Backend) Watch(ctx context.Context, emit func(*pb.View)) {
 	})
 }
 
-// Checkpoint makes the applied batches durable in storage, which shortens the next start.
-func (b *Backend) Checkpoint(ctx context.Context) error { return b.shards.Checkpoint(ctx) }
+// PrepareRestart precedes the Close of a planned stop. It shortens the next start, and keeps the long snapshots.
+func (b *Backend) PrepareRestart(ctx context.Context) error { return b.shards.PrepareRestart(ctx) }
 
 // Close implements store.Backend. It makes no storage checkpoint, and may be called again.
 func (b *Backend) Close() error { return b.closeOnce() }

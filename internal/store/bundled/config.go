@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/feed"
 	"github.com/seqkv/seqkv/internal/store/bundled/storage/engine"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -53,6 +54,8 @@ type Config struct {
 	OwnsProcess bool
 	// MemoryBytes is the budget of the whole process.
 	MemoryBytes int64
+	// MinDumpBytes is that of engine.Options. The simulation lowers it.
+	MinDumpBytes int64
 
 	LeaseDuration, OutcomeRetention time.Duration
 	// LogRetentionBytes limits the log that this process keeps for copies that are absent or
@@ -123,11 +126,15 @@ func (c *Config) getLogCacheBytes(replicaCount int) int {
 	return int(min(c.MemoryBytes/24/int64(replicaCount), 128<<20))
 }
 
-// getRecentWriteBytes is the size of the index of recent writes, which only the leader of the commit log allocates.
-func (c *Config) getRecentWriteBytes() int { return int(min(c.MemoryBytes/32, 128<<20)) }
+// getRecentWriteBytes is the size of the index of recent writes, which only a replica of the commit log allocates.
+func (c *Config) getRecentWriteBytes() int { return int(min(c.MemoryBytes/32, 512<<20)) }
 
-// getRoundBytes limits the changes that a replica of the commit log, and a store that forwards them, keep for storage.
-func (c *Config) getRoundBytes() int { return int(min(c.MemoryBytes/128, 64<<20)) }
+func (c *Config) getFeedLimits() feed.Limits {
+	return feed.Limits{
+		ForwardRate: c.ForwardRate, RoundBytes: int(min(c.MemoryBytes/32, 1<<30)),
+		ForwardBytes: int(min(c.MemoryBytes/128, 64<<20)), PrefetchBytes: int(min(c.MemoryBytes/64, 256<<20)),
+	}
+}
 
 // getPendingBytes limits the entries that are accepted but not yet durable.
 func (c *Config) getPendingBytes() int { return int(min(max(c.MemoryBytes/16, 16<<20), 256<<20)) }

@@ -13,11 +13,15 @@ import (
 	"github.com/seqkv/seqkv/internal/wire"
 )
 
-func TestCopiesForwardChangesAndOutlastTheirForwarder(t *testing.T) {
+func TestCopiesForwardChangesAndOutlastTheirForwarder(t *testing.T) { testForwarding(t, 1) }
+
+func TestCopiesForwardChangesOfSeveralPartitions(t *testing.T) { testForwarding(t, 3) }
+
+func testForwarding(t *testing.T, partitionCount uint32) {
 	const valueBytes, batchCount = 16 << 10, 8
 	stalls := map[string]*frameStall{}
 	c := startCluster(t, clusterShape{
-		processCount: 6, partitionCount: 1, hasDedicatedLog: true,
+		processCount: 6, partitionCount: partitionCount, hasDedicatedLog: true,
 		configure: func(config *Config) { config.ForwardRate = 1 },
 		wrapListener: func(name string, listener net.Listener) net.Listener {
 			stalls[name] = &frameStall{frameType: transport.TypeStream}

@@ -16,7 +16,16 @@ var errNewHistory = txn.ErrUnavailable.Withf("a forced recovery has started a ne
 // FollowChanges implements store.History.
 func (b *Backend) FollowChanges(ctx context.Context, afterSequence uint64, emit func(*store.Changes) error) error {
 	defer b.retention.BeginFeed()()
-	// After a forced recovery, the next batch of the caller may be far in the future of the new history.
+	return b.runWithinHistory(ctx, func(ctx context.Context) error { return b.feed.FollowChanges(ctx, afterSequence, emit) })
+}
+
+// FollowStripe implements store.StripedHistory. It begins no retention, because the log is kept for a standby by its position.
+func (b *Backend) FollowStripe(ctx context.Context, afterSequence uint64, stripe store.Stripe, emit func(*store.Changes) error) error {
+	return b.runWithinHistory(ctx, func(ctx context.Context) error { return b.feed.FollowStripe(ctx, afterSequence, stripe, emit) })
+}
+
+// runWithinHistory cancels follow at a forced recovery, after which its next batch may be far in the future.
+func (b *Backend) runWithinHistory(ctx context.Context, follow func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	recovery := b.cluster.GetState().GetRecovery()
@@ -27,7 +36,7 @@ func (b *Backend) FollowChanges(ctx context.Context, afterSequence uint64, emit 
 			}
 		}
 	}()
-	err := b.feed.FollowChanges(ctx, afterSequence, emit)
+	err := follow(ctx)
 	if errors.Is(context.Cause(ctx), errNewHistory) {
 		return errNewHistory
 	}

@@ -55,7 +55,7 @@ func (b *Backend) runMonitor() {
 func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *clusterpb.Report {
 	report := &clusterpb.Report{
 		Name: b.name, Address: b.config.Address, TopologyVersion: layout.GetVersion(), Lag: membership.LagReplaying,
-		IsDiskFull: b.directory.IsFull(), IsDiskExhausted: b.directory.IsExhausted(),
+		IsDiskFull: b.directory.IsFull(), IsDiskExhausted: b.directory.IsExhausted(), FreeBytes: b.directory.FindFreeBytes(),
 		IsStopping: b.cluster.IsStopping(), IsStopRequested: b.cluster.IsStopRequested(),
 		Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
 		HasFeed: b.retention.HasFeed(), Zone: b.config.Zone, CpuDelay: b.cpuMeter.GetDelay().Microseconds(),

@@ -17,6 +17,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/transport"
 	"github.com/seqkv/seqkv/internal/store/clustertime"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -36,6 +37,8 @@ type RelayBackend struct {
 	cpuMeter flow.CPUMeter
 	// hasUnreachableShard says that no store of some shard is live for this process.
 	hasUnreachableShard atomic.Bool
+	// leaderLossTime is since when the views have had no reachable leader for the entries, or nil if the last had one.
+	leaderLossTime atomic.Pointer[time.Time]
 	// getSettings returns a view with the lease duration and the outcome retention of a store.
 	getSettings func() *pb.View
 }
@@ -46,6 +49,7 @@ func NewRelayBackend(
 	ctx context.Context, endpoint *wire.Endpoint, seeds []string, getSettings func() *pb.View,
 ) *RelayBackend {
 	b := &RelayBackend{name: endpoint.Name, getSettings: getSettings}
+	b.leaderLossTime.Store(&time.Time{})
 	b.cluster = membership.NewObserver(membership.ObserverConfig{
 		Endpoint: endpoint, Service: transport.RelayServiceName, Seeds: seeds, Clock: &b.clock,
 		LossDelay: DefaultRebuildDelay,
@@ -56,12 +60,17 @@ func NewRelayBackend(
 					return !slices.ContainsFunc(topology.GetHolders(s.Placement), view.IsLive)
 				}))
 			}
+			if leader := view.QueueLeader; leader.Peer.GetLink(membership.LinkEnqueue) != nil && view.IsLive(leader.Name) {
+				b.leaderLossTime.Store(nil)
+			} else {
+				b.leaderLossTime.CompareAndSwap(nil, new(time.Now()))
+			}
 			b.enqueuer.UpdateAdmission(view)
 			b.enqueuer.Tick(time.Now())
 		},
 	})
 	b.enqueuer = partition.NewEnqueuer(endpoint, b.cluster.GetView, noData{}, relayPendingBytes)
-	b.barrier = barrier.NewQuorum(ctx, b.cluster.GetView, noData{}, nil)
+	b.barrier = barrier.NewQuorum(ctx, b.cluster.GetView, noData{}, nil, b.enqueuer)
 	b.router = router.New(router.Config{
 		Cluster: b.cluster, Replicas: noData{}, Shards: noData{}, Exports: shard.NewExportClient(endpoint, DefaultCopyRate),
 		Barrier: b.barrier,
@@ -104,11 +113,10 @@ func (b *RelayBackend) Watch(ctx context.Context, emit func(*pb.View)) {
 	})
 }
 
-// CheckReady returns nil if the relay reaches the leader that takes its entries, and a store of every shard.
+// CheckReady returns nil if the relay reaches the leader that takes its entries, and a store of every shard. It
+// allows for an election, during which its nodes would gain nothing by moving to the stores.
 func (b *RelayBackend) CheckReady() error {
-	view := b.cluster.GetView()
-	if view.Topology == nil || view.QueueLeader.Peer.GetLink(membership.LinkEnqueue) == nil ||
-		!view.IsLive(view.QueueLeader.Name) {
+	if loss := b.leaderLossTime.Load(); loss != nil && time.Since(*loss) > timing.ResponseTimeout {
 		return txn.ErrUnavailable.Withf("relay %q reaches no leader of the log", b.name)
 	}
 	if b.hasUnreachableShard.Load() {

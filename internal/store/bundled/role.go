@@ -8,3 +8,6 @@ func (b *RelayBackend) GetRoleGeneration() uint64 { return b.barrier.GetRoleGene
 
 // CheckAcceptsWrites returns the reason why the stores should get no further writes now, such as a full disk or a lag.
 func (b *Backend) CheckAcceptsWrites() error { return b.enqueuer.GetAdmission().GetStorageRefusal() }
+
+// BeginFeed keeps the log as for a change feed, until end is called.
+func (b *Backend) BeginFeed() (end func()) { return b.retention.BeginFeed() }

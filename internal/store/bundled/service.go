@@ -12,7 +12,7 @@ import (
 func (b *Backend) serveConnection(conn *wire.Conn) {
 	defer b.cluster.Unsubscribe(conn)
 	conn.SetGate(b.gate)
-	for {
+	for followsProbe := false; ; {
 		frame, err := conn.Receive()
 		if err != nil {
 			return
@@ -26,7 +26,7 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 		case transport.TypeSubscribe:
 			b.cluster.Subscribe(conn)
 		case transport.TypePropose:
-			err = b.replicas.ServePropose(conn, frame)
+			err = b.replicas.ServePropose(conn, frame, followsProbe)
 		case transport.TypeBlock:
 			b.replicas.ServeBlock(conn, frame)
 		case transport.TypeBarrier:
@@ -76,6 +76,7 @@ func (b *Backend) serveConnection(conn *wire.Conn) {
 			frame.Release()
 			conn.Reply(frame, nil, err)
 		}
+		followsProbe = frame.Type == transport.TypeProbeTerm && conn.HasBufferedInput()
 	}
 }
 

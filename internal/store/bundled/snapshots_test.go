@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/storetest"
@@ -24,27 +23,37 @@ func (c *testCluster) createLongSnapshot() (snapshot *pb.SnapshotResult) {
 	return snapshot
 }
 
-func TestKnownIssueRollingRestartEndsLongSnapshot(t *testing.T) {
+func TestLongSnapshotOutlivesPlannedRestarts(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, defaultLayout)
-	c.startWorkload().applyBatches(1)
+	w := c.startWorkload()
+	w.Apply(w.NewWinner(storetest.Put("gold", "old")))
 	snapshot := c.createLongSnapshot()
-	for index := range c.processes {
-		c.restartWithChange(c.processes[index:index+1], func(*Config) {})
-	}
-	request := &pb.ReadRequest{SnapshotId: snapshot.Id, Version: &snapshot.Version, Scan: &pb.ScanRange{Limit: 1}}
-	var symptom error
-	c.waitUntil(func() error {
-		if result := c.processes[0].Read(c.newContext(), []*pb.ReadRequest{request})[0]; result.Error != nil {
-			err := wire.DecodeError(result.Error)
-			if !errors.Is(err, txn.ErrSnapshotExpired) {
-				return err
+	w.Apply(w.NewWinner(storetest.Put("gold", "new")))
+	request := &pb.ReadRequest{SnapshotId: snapshot.Id, Version: &snapshot.Version, Keys: [][]byte{[]byte("gold")}}
+	for _, processes := range [][]*testProcess{c.processes[:1], c.processes[1:2], c.processes[2:], c.processes} {
+		for _, process := range processes {
+			require.NoError(t, process.PrepareRestart(c.newContext()))
+		}
+		c.restartWithChange(processes, func(*Config) {})
+		c.waitForEach(func(process *testProcess) error {
+			result := process.Read(c.newContext(), []*pb.ReadRequest{request})[0]
+			if result.Error != nil {
+				require.NotErrorIs(t, wire.DecodeError(result.Error), txn.ErrSnapshotExpired)
+				return wire.DecodeError(result.Error)
 			}
-			symptom = err
+			require.Contains(t, string(result.Values), "old")
+			return nil
+		})
+	}
+	_, err := c.processes[0].ManageSnapshot(c.newContext(), &pb.SnapshotRequest{Kind: pb.SnapshotRequest_KIND_RELEASE, Id: snapshot.Id})
+	require.NoError(t, err)
+	c.waitUntil(func() error {
+		if result := c.processes[0].Read(c.newContext(), []*pb.ReadRequest{request})[0]; result.Error.GetReason() != txn.ErrSnapshotExpired.Reason {
+			return errors.New("the released snapshot has not expired")
 		}
 		return nil
 	})
-	knownissue.ExpectFailure(t, "rolling-restart-ends-long-snapshot", symptom)
 }
 
 func TestLongSnapshotOutlivesMergeOfShardsFromDifferentStores(t *testing.T) {

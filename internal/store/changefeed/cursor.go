@@ -93,6 +93,11 @@ func (c *cursor) fail(err error) {
 	if c.ctx.Err() != nil {
 		return
 	}
+	baseVersion := h.getState().GetReplication().GetPromotion().GetBaseVersion()
+	if errors.Is(err, txn.ErrHistoryTruncated) && c.version < baseVersion {
+		err = txn.ErrHistoryTruncated.Withf("%s; the history of the last promotion begins after version %d",
+			txn.AsError(err).Message, baseVersion)
+	}
 	for _, w := range h.stopCursor(c) {
 		if w.version > c.version {
 			h.waiting[w] = struct{}{}
@@ -141,8 +146,9 @@ func (c *cursor) processBatch(changes *store.Changes) error {
 	c.version = batch.LastVersion
 	// A watch that leaves between two batches can return to c.
 	for _, w := range c.exhausted {
-		if w.cursor == c {
+		if w.isExhausted = false; w.cursor == c {
 			c.detach(w)
+			w.subscriber.blockWatch(w)
 		}
 	}
 	clear(c.exhausted)
@@ -196,7 +202,8 @@ func (c *cursor) sendEvent(event *txn.Event) {
 	for index, matched := range c.matches {
 		c.matches[index].watch = nil
 		w, part := matched.watch, *event
-		if w.credit <= -maxOverdraftBytes || w.subscriber.isCongested() {
+		roomBytes := min(w.credit, w.subscriber.getRoomBytes())
+		if roomBytes <= -maxOverdraftBytes {
 			w.version = event.Version - 1
 			c.detach(w)
 			w.subscriber.blockWatch(w)
@@ -204,10 +211,9 @@ func (c *cursor) sendEvent(event *txn.Event) {
 			c.encoded = txn.AppendEvent(c.encoded[:0], &part)
 			clear(part.Changes)
 			w.subscriber.addEvent(w, event.Version, c.encoded)
-			hadCredit := w.credit > 0
 			w.credit -= int64(len(c.encoded))
-			if hadCredit && w.credit <= 0 {
-				c.exhausted = append(c.exhausted, w)
+			if roomBytes <= int64(len(c.encoded)) && !w.isExhausted {
+				w.isExhausted, c.exhausted = true, append(c.exhausted, w)
 			}
 		}
 	}
@@ -219,9 +225,12 @@ func (c *cursor) clipChanges(event *txn.Event, matched match) []txn.Change {
 	for _, span := range matched.spans {
 		for _, change := range event.Changes[span.start:span.end] {
 			if clipped, ok := change.Clip(matched.watch.keyRange); ok {
+				if !matched.watch.previousValues {
+					clipped.Previous = nil
+				}
 				c.changes = append(c.changes, clipped)
 			}
 		}
 	}
-	return c.changes
+	return txn.DeletePartitions(c.changes, matched.watch.skippedPartitions)
 }

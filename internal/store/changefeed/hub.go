@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/metrics"
+	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -25,6 +26,8 @@ import (
 const (
 	// maxCursors limits the concurrent readers of the log. Further watches wait for one.
 	maxCursors = 8
+	// maxCatchUpCursors is the number of cursors with watches up to which the members of consumers start their own without a wait.
+	maxCatchUpCursors = 5
 	// maxJoinDistance is the number of versions that a watch waits for to share a cursor.
 	maxJoinDistance = 1 << 16
 	// replayDivisor gives the share of a replay that may remain when a similar one starts.
@@ -51,10 +54,11 @@ var (
 
 // Hub has the watches of a store process. It is safe for concurrent use.
 type Hub struct {
-	history store.History
-	ctx     context.Context
-	cancel  context.CancelFunc
-	tasks   sync.WaitGroup
+	history  store.History
+	getState func() *pb.State
+	ctx      context.Context
+	cancel   context.CancelFunc
+	tasks    sync.WaitGroup
 
 	// mutex also guards every cursor, Subscriber and watch.
 	mutex   sync.Mutex
@@ -68,9 +72,9 @@ type Hub struct {
 	unsent []*Subscriber
 }
 
-// NewHub returns a Hub on history. The caller runs Run.
-func NewHub(history store.History) *Hub {
-	h := &Hub{history: history, waiting: map[*watch]struct{}{}}
+// NewHub returns a Hub on history. getState returns a recent state or nil, and must not block. The caller runs Run.
+func NewHub(history store.History, getState func() *pb.State) *Hub {
+	h := &Hub{history: history, getState: getState, waiting: map[*watch]struct{}{}}
 	for index := range h.groups {
 		h.groups[index] = map[*watch]struct{}{}
 	}
@@ -140,16 +144,19 @@ func (h *Hub) unlockAndSend() {
 // all methods below.
 func (h *Hub) assign(w *watch) {
 	var nearest, idle *cursor
+	activeCount := 0
 	for _, c := range h.cursors {
 		if c.version <= w.version && (nearest == nil || c.version > nearest.version) {
 			nearest = c
 		}
-		if c.index.count == 0 {
+		if c.index.count > 0 {
+			activeCount++
+		} else if idle == nil || c.idleSince.Before(idle.idleSince) {
 			idle = c
 		}
 	}
 	if nearest == nil || w.version-nearest.version > maxJoinDistance {
-		if h.isReplayingAfter(w.version) {
+		if (!w.isCatchUp || activeCount >= maxCatchUpCursors) && h.isReplayingAfter(w.version) {
 			h.waiting[w] = struct{}{}
 			return
 		}

@@ -272,6 +272,45 @@ func TestLateWatchesShareAReplay(t *testing.T) {
 	}
 }
 
+// A member that waited for the replay of another would hold back the position of their consumer.
+func TestCatchUpDoesNotWaitForAReplay(t *testing.T) {
+	permits := make(chan struct{})
+	log := &generatedLog{batchSize: 1, onBatch: func() error {
+		<-permits
+		return nil
+	}}
+	ctx, c := connect(t, log, 1000)
+	defer close(permits)
+	for index, afterVersion := range []uint64{1000, 30, 20, 10} {
+		_, err := c.Watch(txn.WithCatchUp(ctx), txn.WatchRequest{AfterVersion: afterVersion, HasAfterVersion: true})
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return log.readerCount.Load() == int32(index+1) }, testTimeout, time.Millisecond)
+	}
+}
+
+func TestWatchSkipsPartitions(t *testing.T) {
+	const lastVersion = 100
+	ctx, c := connect(t, &generatedLog{batchSize: 10}, lastVersion/10)
+	partition := txn.GetConsumerPartition(formatKey(lastVersion))
+	watcher, err := c.Watch(ctx, txn.SkipPartitions(txn.WatchRequest{HasAfterVersion: true}, ^uint64(0)&^(1<<partition)))
+	require.NoError(t, err)
+	var expected, actual []uint64
+	for version := uint64(1); version <= lastVersion; version++ {
+		if txn.GetConsumerPartition(formatKey(version)) == partition {
+			expected = append(expected, version)
+		}
+	}
+	for !slices.Contains(actual, lastVersion) {
+		event, err := watcher.Next(ctx)
+		require.NoError(t, err)
+		if len(event.Changes) > 0 {
+			actual = append(actual, event.Version)
+		}
+	}
+	require.Less(t, len(expected), lastVersion)
+	require.Equal(t, expected, actual)
+}
+
 // The marks of a connection with many watches are spread over several intervals.
 func TestEachOfManyWatchesGetsTheLastMark(t *testing.T) {
 	const watchCount, batchCount = 300, 10

@@ -13,7 +13,7 @@ import (
 const (
 	// maxUnsentBytes is the data for one connection at which its watches leave their cursors.
 	maxUnsentBytes = 4 << 20
-	// maxOverdraftBytes is how far a watch may exceed its credit to reach the end of a batch.
+	// maxOverdraftBytes is how far a watch may exceed its credit, or a connection maxUnsentBytes, to reach the end of a batch.
 	maxOverdraftBytes = 1 << 20
 	// maxRetainedBufferBytes is the largest buffer that a Subscriber keeps for reuse.
 	maxRetainedBufferBytes = 256 << 10
@@ -25,6 +25,9 @@ type watch struct {
 	subscriber *Subscriber
 	id         uint64
 	keyRange   txn.Range
+	// previousValues, isCatchUp and skippedPartitions are those of the request.
+	previousValues, isCatchUp bool
+	skippedPartitions         uint64
 	// The node has every event through version, and through that of cursor if that is not nil.
 	version uint64
 	cursor  *cursor
@@ -32,6 +35,8 @@ type watch struct {
 	sentVersion uint64
 	// credit is the number of bytes of events that the node has room for.
 	credit int64
+	// isExhausted says that the watch is in cursor.exhausted.
+	isExhausted bool
 	// matchIndex is the watch's element of cursor.matches, if it has one.
 	matchIndex int
 	// prefixIndex is its element among the watches of its prefix in a prefixTable, or -1.
@@ -123,6 +128,7 @@ func (s *Subscriber) addWatch(frame wire.Frame) error {
 	w := &watch{
 		subscriber: s, id: frame.RequestID, keyRange: txn.Range{Start: request.Start, End: request.End},
 		version: request.AfterVersion, sentVersion: request.AfterVersion, credit: request.Credit,
+		previousValues: request.PreviousValues, isCatchUp: request.IsCatchUp, skippedPartitions: request.SkippedPartitions,
 	}
 	if err := w.keyRange.Validate(); err != nil {
 		return err
@@ -190,8 +196,11 @@ func (s *Subscriber) unblockWatches() {
 	s.hub.assignAll(watches)
 }
 
-func (s *Subscriber) isCongested() bool {
-	return len(s.buffer)+s.conn.GetBacklogBytes() > maxUnsentBytes
+func (s *Subscriber) isCongested() bool { return s.getRoomBytes() < 0 }
+
+// getRoomBytes returns what remains of maxUnsentBytes, which may be negative.
+func (s *Subscriber) getRoomBytes() int64 {
+	return int64(maxUnsentBytes - len(s.buffer) - s.conn.GetBacklogBytes())
 }
 
 func (s *Subscriber) addEvent(w *watch, version uint64, encoded []byte) {

@@ -27,8 +27,6 @@ type Config struct {
 	RelayAddress string
 	// AcceptsLag lets a standby cluster answer reads and create long snapshots.
 	AcceptsLag bool
-	// IsInOtherRegion has the change feed compressed. The default send buffer of Linux carries under 50 MB/s at 80 ms.
-	IsInOtherRegion bool
 	// Verdicts, which may be nil, gets the verdicts that store processes relay.
 	Verdicts verdict.Handler
 	// OnView gets each view that is not equivalent to the previous one, in order, and OnOffer each

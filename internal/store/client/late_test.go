@@ -82,3 +82,52 @@ func TestIdleSequencerSoonLeavesPausedStore(t *testing.T) {
 		require.NotEqual(t, paused.Load(), client.primary.Load().address)
 	})
 }
+
+// The store answers pings, which its connection does by itself, but its heartbeats wait for the log.
+func TestNodeLeavesRunningStoreOnlyIfItIsLaterThanAnElectionExplains(t *testing.T) {
+	for latency, isKept := range map[time.Duration]bool{timing.ResponseTimeout / 2: true, 2 * timing.ResponseTimeout: false} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute)
+			var late atomic.Value
+			client, err := Open(t.Context(), Config{
+				Endpoint: &wire.Endpoint{Name: "node"}, Addresses: []string{"a", "b"},
+				dial: func(_ context.Context, address, service string) (*wire.Conn, error) {
+					return dialLateStore(func() time.Duration {
+						if late.Load() == address {
+							return latency
+						}
+						return time.Millisecond
+					}, address, service), nil
+				},
+			})
+			require.NoError(t, err)
+			defer client.Close()
+			primary := client.primary.Load()
+			late.Store(primary.address)
+			require.Nil(t, client.RefreshClock(t.Context()))
+			require.Equal(t, isKept, primary == client.primary.Load())
+		})
+	}
+}
+
+func TestNodeDialsOnlyOneStoreAfterItsLinkHasClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		var dialCount atomic.Int32
+		client, err := Open(t.Context(), Config{
+			Endpoint: &wire.Endpoint{Name: "node"}, Addresses: []string{"a", "b", "c"},
+			dial: func(_ context.Context, address, service string) (*wire.Conn, error) {
+				dialCount.Add(1)
+				return dialLateStore(func() time.Duration { return time.Millisecond }, address, service), nil
+			},
+		})
+		require.NoError(t, err)
+		defer client.Close()
+		dialCount.Store(0)
+		closed := client.primary.Load()
+		closed.Close()
+		time.Sleep(timing.ResponseTimeout)
+		require.NotEqual(t, closed.address, client.primary.Load().address)
+		require.EqualValues(t, 1, dialCount.Load())
+	})
+}

@@ -56,6 +56,8 @@ type link struct {
 	// queueDelays is nil until the process has reported a queue.
 	queueDelays atomic.Pointer[flow.Delays]
 	pings       flow.PingMeter
+	// isRunning says that the process has answered the last ping of checkRunning.
+	isRunning atomic.Bool
 }
 
 // retire closes l after timing.ResponseTimeout, or later if a large reply is still arriving and its call may still wait.
@@ -157,6 +159,12 @@ func (l *link) sendPing() {
 	l.Flush()
 }
 
+// checkRunning tells a process that waits for the log from one that is paused or cut off.
+func (l *link) checkRunning() {
+	l.Start(wire.Frame{Type: wire.TypePing}, nil, func(_ wire.Frame, err error) { l.isRunning.Store(err == nil) })
+	l.Flush()
+}
+
 func (c *Client) requestCheck() { wakeup.Notify(c.checkRequests) }
 
 func (c *Client) maintainPrimary() {
@@ -181,6 +189,7 @@ func (c *Client) maintainPrimary() {
 			_ = c.moveTo(addresses[rand.N(len(addresses))], current)
 			current = c.primary.Load()
 		}
+		current.isRunning.Store(false)
 		start := time.Now()
 		primary, view, err := c.findPrimary(c.ctx, current)
 		if err != nil {
@@ -234,7 +243,7 @@ func (c *Client) moveTo(address string, current *link) error {
 	if err != nil {
 		return err
 	}
-	view, err := c.verifyLink(primary)
+	view, err := c.verifyLink(primary, c.GetLinkTimeout())
 	if err == nil && view.IsAvoided {
 		err = txn.ErrUnavailable.Withf("%q is not ready", primary.Peer.Name)
 	}
@@ -247,15 +256,20 @@ func (c *Client) moveTo(address string, current *link) error {
 	return nil
 }
 
-// verifyLink sends one heartbeat and returns its view, or an error if it failed or was late.
-func (c *Client) verifyLink(l *link) (*pb.View, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, c.GetLinkTimeout())
+// verifyLink sends one heartbeat and returns its view, or an error if it failed or took longer than timeout.
+func (c *Client) verifyLink(l *link, timeout time.Duration) (*pb.View, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
 	defer cancel()
 	return c.sendHeartbeat(ctx, l)
 }
 
+// isResponsive gives a process that is running the time for the backlog of an election.
 func (c *Client) isResponsive(l *link) bool {
-	view, err := c.verifyLink(l)
+	timeout := c.GetLinkTimeout()
+	if l.isRunning.Load() {
+		timeout = max(timeout, timing.ResponseTimeout)
+	}
+	view, err := c.verifyLink(l, timeout)
 	if err == nil && view.IsStorageOnly {
 		l.isLeaving.Store(true)
 	}
@@ -308,6 +322,10 @@ func (c *Client) findPrimary(ctx context.Context, current *link) (*link, *pb.Vie
 		s.addresses = append(slices.DeleteFunc(s.addresses, func(address string) bool {
 			return address == current.address
 		}), current.address)
+		// Its failure would start a second prober, and so double the handshakes of all nodes that have lost a relay.
+		if current.Context().Err() != nil || current.isLeaving.Load() {
+			current = nil
+		}
 	}
 	var probers sync.WaitGroup
 	for range proberCount {
@@ -318,6 +336,10 @@ func (c *Client) findPrimary(ctx context.Context, current *link) (*link, *pb.Vie
 		case <-s.ctx.Done():
 		case <-s.failures:
 		case <-time.After(c.GetLinkTimeout()):
+			// A node with a lease slot leaves at once, because all commits may wait for it.
+			if existing != nil && c.logCount.Load() == 0 {
+				existing.checkRunning()
+			}
 		}
 		if s.ctx.Err() != nil {
 			break

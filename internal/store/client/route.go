@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -40,12 +41,16 @@ type route struct {
 	client    *Client
 	partition uint32
 	failures  *failureTimes
+	// listPreferred, if not nil, returns the addresses that replace the leader, starting with the best.
+	listPreferred func(*pb.View) []string
 	// failureCount counts the attempts that have failed since the last success.
 	failureCount int
 }
 
 func (r *route) getLeader(view *pb.View) string {
-	if int(r.partition) < len(view.LeaderAddresses) {
+	if r.listPreferred != nil {
+		return cmp.Or(r.listPreferred(view)...)
+	} else if int(r.partition) < len(view.LeaderAddresses) {
 		return view.LeaderAddresses[r.partition]
 	}
 	return ""
@@ -54,7 +59,13 @@ func (r *route) getLeader(view *pb.View) string {
 func (r *route) selectAddress() string {
 	addresses := append([]string{r.getLeader(r.client.GetView()), r.client.getPrimaryStore()},
 		r.client.listAddresses()...)
+	if r.listPreferred != nil {
+		addresses = append(r.listPreferred(r.client.GetView()), addresses...)
+	}
 	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == "" })
+	if leaders := r.client.GetView().LeaderAddresses; r.partition == anyPartition && len(leaders) > 0 && leaders[0] != "" {
+		addresses = append(slices.DeleteFunc(addresses, func(address string) bool { return address == leaders[0] }), leaders[0])
+	}
 	for _, address := range addresses {
 		if time.Since(r.failures.getTime(address)) > r.failures.avoidDuration {
 			return address

@@ -66,15 +66,15 @@ func (c *Client) receiveFrames(ctx context.Context, address string, timeout time
 	return err
 }
 
-// followStream is receiveStream with reconnection. emit advances request.
+// followStream is receiveStream with reconnection, to the stores that r prefers. emit advances request.
 func followStream[T any, M interface {
 	*T
 	wire.Unmarshaler
-}](ctx context.Context, l *Log, partition uint32, frameType wire.Type, request wire.Message, emit func(M) error) error {
+}](ctx context.Context, l *Log, r route, frameType wire.Type, request wire.Message, emit func(M) error) error {
 	ctx, cancel := l.bindContext(ctx)
 	defer cancel()
 	var finalErr error
-	r := route{client: l.client, partition: partition, failures: newFailureTimes(timing.ElectionGrace)}
+	r.client, r.failures = l.client, newFailureTimes(timing.ElectionGrace)
 	r.run(ctx, func(ctx context.Context, address string) bool {
 		err := l.client.receiveStream(ctx, address, frameType, request, r.scaleTimeout(
 			streamTimeout), func(conn *wire.Conn, frame wire.Frame) error {
@@ -101,7 +101,7 @@ func followStream[T any, M interface {
 // Drain implements store.Log.
 func (l *Log) Drain(ctx context.Context, request *pb.DrainRequest, emit func(*pb.Chunk) error) error {
 	request = request.CloneVT()
-	return followStream(ctx, l, request.Partition, store.TypeDrain, request, func(chunk *pb.Chunk) error {
+	return followStream(ctx, l, route{partition: request.Partition}, store.TypeDrain, request, func(chunk *pb.Chunk) error {
 		request.Start, request.Guard = chunk.Start+uint64(len(chunk.Entries)), cmp.Or(chunk.Guard, request.Guard)
 		return emit(chunk)
 	})
@@ -110,7 +110,7 @@ func (l *Log) Drain(ctx context.Context, request *pb.DrainRequest, emit func(*pb
 // Follow implements store.Log.
 func (l *Log) Follow(ctx context.Context, request *pb.FollowRequest, emit func(*pb.Batch) error) error {
 	request = request.CloneVT()
-	return followStream(ctx, l, 0, store.TypeFollow, request, func(batch *pb.Batch) error {
+	return followStream(ctx, l, route{}, store.TypeFollow, request, func(batch *pb.Batch) error {
 		request.AfterSequence = batch.Sequence
 		return emit(batch)
 	})

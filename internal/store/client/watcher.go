@@ -28,7 +28,10 @@ type watcher struct {
 	client   *Client
 	id       uint64
 	keyRange txn.Range
-	changed  chan struct{}
+	// previousValues, isCatchUp and skippedPartitions are those of the request.
+	previousValues, isCatchUp bool
+	skippedPartitions         uint64
+	changed                   chan struct{}
 	// reservation, if not nil, has the bytes of queue.
 	reservation *budget.Reservation
 
@@ -63,6 +66,7 @@ func (w *watcher) writeRequest(conn *wire.Conn) {
 	w.consumedBytes = 0
 	conn.Write(wire.Frame{Type: store.TypeWatch, RequestID: w.id}, &pb.WatchRequest{
 		Start: w.keyRange.Start, End: w.keyRange.End, AfterVersion: w.version, Credit: w.windowBytes - w.queuedBytes,
+		PreviousValues: w.previousValues, IsCatchUp: w.isCatchUp, SkippedPartitions: w.skippedPartitions,
 	})
 }
 
@@ -113,8 +117,7 @@ func (w *watcher) Next(ctx context.Context) (*txn.Event, error) {
 	for ctx.Err() == nil {
 		event, encoded, err := w.takeEvent()
 		if encoded != nil {
-			event = &txn.Event{}
-			if err := event.Decode(encoded); err != nil {
+			if event, err = txn.DecodeEvent(encoded); err != nil {
 				w.closeWithError(err)
 				return nil, err
 			}

@@ -47,7 +47,8 @@ func (c *Client) Watch(ctx context.Context, request txn.WatchRequest) (txn.Watch
 			request.AfterVersion, head.Version)
 	}
 	w := newWatcher(c, keyRange, request.AfterVersion)
-	w.reservation = budget.FromContext(ctx)
+	w.reservation, w.previousValues, w.isCatchUp = budget.FromContext(ctx), request.PreviousValues, txn.IsCatchUp(ctx)
+	w.skippedPartitions = txn.GetSkippedPartitions(request)
 	if err := c.addWatcher(w); err != nil {
 		return nil, err
 	}

@@ -42,6 +42,9 @@ const (
 		WHEN version >= 0 THEN substr(sha256(value), 1, 21)
 		ELSE substr(value, 1, 8) || substr(sha256(substr(value, 9)), 1, 21) END, version,
 		octet_length(value) FROM rows WHERE key = ANY($1)`
+	// deadlineQuery replaces each value by the result of store.OmitValue.
+	deadlineQuery = `SELECT key, CASE WHEN version < 0 THEN substr(value, 1, 8) ELSE ''::bytea END, version,
+		CASE WHEN version < 0 THEN 8 ELSE 0 END FROM rows WHERE key = ANY($1)`
 )
 
 // The scan queries return at most $3 rows, and stop after the row that exceeds $4 bytes.
@@ -85,12 +88,12 @@ type page struct {
 
 // lookup is what one read needs from the tables.
 type lookup struct {
-	keys      []keyLookup
-	summarize bool
-	outcomes  []outcomeLookup
-	page      *page
-	expiries  *expiryPage
-	log       *logPage
+	keys                   []keyLookup
+	summarize, omitsValues bool
+	outcomes               []outcomeLookup
+	page                   *page
+	expiries               *expiryPage
+	log                    *logPage
 	// summarizedBytes is that of the pb.ReadResult.
 	summarizedBytes uint64
 	// valueBytes is the size of the fetched values. Those beyond maxValueBytes are not stored.
@@ -218,13 +221,15 @@ func (s *session) runLookups(ctx context.Context, lookups ...*lookup) (tables ta
 	return tables, err
 }
 
-// queueKeyQueries leaves large values on the server if a lookup needs only their summaries, or has too many of them.
+// queueKeyQueries leaves large values on the server if a lookup needs only their summaries or none of them, or has too many.
 func queueKeyQueries(batch *pgx.Batch, lookups []*lookup) {
-	var shared, summarized []*lookup
+	var shared, summarized, omitted []*lookup
 	for _, current := range lookups {
 		switch {
 		case current.summarize:
 			summarized = append(summarized, current)
+		case current.omitsValues:
+			omitted = append(omitted, current)
 		case len(current.keys) > maxSharedQueryKeys:
 			queueKeyQuery(batch, []*lookup{current}, limitedKeyQuery, current.maxValueBytes)
 		default:
@@ -233,6 +238,7 @@ func queueKeyQueries(batch *pgx.Batch, lookups []*lookup) {
 	}
 	queueKeyQuery(batch, shared, keyQuery)
 	queueKeyQuery(batch, summarized, summaryQuery, maxLocalSummaryBytes)
+	queueKeyQuery(batch, omitted, deadlineQuery)
 }
 
 // queueKeyQuery passes the keys of lookups and then arguments to query.

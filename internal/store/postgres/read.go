@@ -137,6 +137,7 @@ func (g *Gateway) startRead(ctx context.Context, r *read) (err error) {
 	}
 	r.cells, r.outcomes = make([]cell, len(r.request.Keys)), make([][]byte, len(r.request.OutcomeIds))
 	r.lookup.keys, r.lookup.summarize = make([]keyLookup, 0, len(r.cells)), r.request.Summarize
+	r.lookup.omitsValues = r.request.OmitsValues
 	r.lookup.maxValueBytes = store.GetByteLimit(r.request, txn.MaxReadBytes)
 	r.snapshot.mutex.RLock()
 	defer r.snapshot.mutex.RUnlock()
@@ -147,6 +148,8 @@ func (g *Gateway) startRead(ctx context.Context, r *read) (err error) {
 		} else if r.request.Summarize {
 			r.lookup.summarizedBytes += uint64(len(content.value))
 			content.value = store.AppendPackedSummary(nil, content.version, content.value)
+		} else if r.request.OmitsValues {
+			content.value = store.OmitValue(content.version, content.value)
 		}
 		r.cells[index] = content
 	}
@@ -215,6 +218,7 @@ func (r *read) buildResult() *pb.ReadResult {
 	}
 	if r.scanner != nil {
 		result.Rows, result.More = r.scanner.rows, r.scanner.hasMore
+		store.OmitRowValues(r.request, result)
 	}
 	if r.lookup.expiries != nil {
 		r.lookup.expiries.setResult(result, r.snapshot)

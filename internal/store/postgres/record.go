@@ -56,7 +56,7 @@ func marshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
 func encodeLease(state *pb.State) []byte {
 	return marshal(&pb.State{
 		Holder: state.Holder, Standby: state.Standby, ClusterVersion: state.ClusterVersion,
-		ClockAdvanceCount: state.ClockAdvanceCount,
+		ClockAdvanceCount: state.ClockAdvanceCount, RecordedRanges: state.RecordedRanges, Archive: state.Archive,
 	})
 }
 

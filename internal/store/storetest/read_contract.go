@@ -58,6 +58,18 @@ func testMutations(t *testing.T, d *Driver) {
 	result := d.Read(d.GetBackend(1), request)
 	require.Equal(t, expected, d.DecodeValues(request, result))
 	require.GreaterOrEqual(t, result.SummarizedBytes, uint64(len(longValue)))
+
+	request = NewKeyRequest(longKey, "gold", "absent")
+	request.OmitsValues, request.Scan = true, &pb.ScanRange{Limit: txn.MaxScanRows}
+	expected, expectedRows := d.GetModel().Get(longKey, "gold", "absent"), d.GetModel().Scan("", "", false)
+	for _, rows := range [][]Row{expected, expectedRows} {
+		for index := range rows {
+			rows[index].Value = ""
+		}
+	}
+	result = d.Read(d.GetBackend(1), request)
+	require.Equal(t, expected, d.DecodeValues(request, result))
+	require.Equal(t, expectedRows, ConvertRows(result.Rows))
 }
 
 func testRangeDelete(t *testing.T, d *Driver) {

@@ -181,6 +181,8 @@ struct TransactionOptions {
   std::chrono::milliseconds retry_timeout{10000};
   // The idempotency key expires this long after the commit.
   std::optional<std::chrono::milliseconds> idempotency_ttl = std::nullopt;
+  // Up to 128 bytes of text that watches and the history show.
+  std::string label = {};
 };
 
 // A copyable handle to a read-only view of one version that lasts up to 24 hours. Threads can share it.
@@ -214,6 +216,10 @@ struct WatchOptions {
   // every commit that begins after Watch returns. Watch then blocks for one round trip, also in a callback. If it gets
   // no version within 5 s, on_error is called.
   std::optional<std::int64_t> after_version;
+  // Sets Change::previous.
+  bool previous_values = false;
+  // Sets Event::label.
+  bool labels = false;
 };
 
 enum class ChangeKind { kPut, kDelete, kDeleteRange };
@@ -223,6 +229,8 @@ struct Change {
   ChangeKind kind = ChangeKind::kPut;
   std::string key, value, end;
   std::int64_t expire_time_microseconds = 0;
+  // The key just before the change. It is empty unless it was requested and is known.
+  std::optional<Item> previous = std::nullopt;
 };
 
 // A committed transaction. Without changes it is a progress mark: everything through version has arrived.
@@ -232,6 +240,82 @@ struct Event {
   std::string transaction_id;
   std::int64_t commit_time_microseconds = 0;
   std::vector<Change> changes;
+  std::string label = {};
+};
+
+// Selects a key, a prefix or a range.
+struct HistoryOptions {
+  std::optional<std::string> key;
+  std::string prefix;
+  Range range;
+  // The bounds of versions and commit times are inclusive. 0 means no bound.
+  std::int64_t min_version = 0, max_version = 0, since_microseconds = 0, until_microseconds = 0;
+  // Up to 1,000 transactions. 0 means 100.
+  int limit = 0;
+  // omit_previous saves the lookup of Change::previous.
+  bool oldest_first = false, omit_previous = false;
+  // That of the previous page.
+  std::int64_t continue_version = 0;
+};
+
+// A transaction with its changes in the requested range, and what it wrote or deleted outside that. A range delete
+// follows a delete of each key that it removed, and has no previous if those are incomplete.
+struct HistoryEntry {
+  Event event;
+  std::vector<std::string> other_keys;
+  std::vector<Range> other_ranges;
+};
+
+// One page of a history. It may be short or empty although another follows.
+struct HistoryPage {
+  std::vector<HistoryEntry> entries;
+  // Selects the next page. It is 0 after the last.
+  std::int64_t continue_version = 0;
+  // The archive has the commits after start_version through end_version.
+  std::int64_t start_version = 0, start_time_microseconds = 0, end_version = 0, end_time_microseconds = 0;
+  // Unless they are 0: versions between this page and the next that the archive has lost.
+  std::int64_t first_missing_version = 0, last_missing_version = 0;
+};
+
+// Selects a prefix or a range, and the state at either version or time_microseconds.
+struct ScanAsOfOptions {
+  std::string prefix;
+  Range range;
+  std::optional<std::int64_t> version;
+  std::int64_t time_microseconds = 0;
+  // Up to 1,000 rows, which is also the default.
+  int limit = 0;
+  // That of the previous page.
+  std::string continue_key;
+};
+
+// The rows after the commit with version. It may be short or empty although another page follows.
+struct PastPage {
+  std::int64_t version = 0;
+  std::vector<Item> items;
+  // It is empty after the last page.
+  std::optional<std::string> continue_key;
+};
+
+// Defines a named consumer. An empty prefix selects all keys.
+struct ConsumerOptions {
+  std::string prefix;
+  // The first position. Without it, that is the current version.
+  std::optional<std::int64_t> after_version = std::nullopt;
+  // Sets Change::previous.
+  bool previous_values = false;
+};
+
+// Describes one of the callers that share a consumer.
+struct MemberOptions {
+  // No other caller may use it at the same time. The default is a random name.
+  std::string member;
+  // The most changes for one transaction, or 0 for 1,000.
+  int max_changes = 0;
+  // The time for one transaction after which the other members take over.
+  std::chrono::milliseconds lease{10000};
+  // If set, it is called after each transaction, and about once per second without one.
+  std::function<bool()> should_stop = nullptr;
 };
 
 struct ClientOptions {
@@ -254,6 +338,8 @@ class Client {
   using ResultCallback = std::function<void(Result)>;
   using EventCallback = std::function<bool(Event)>;
   using ErrorCallback = std::function<void(Error)>;
+  using EndCallback = std::function<void(std::optional<Error>)>;
+  using ConsumerFunction = std::function<void(const Transaction&, const std::vector<Event>&)>;
 
   // Connects on demand. With invalid options, every call fails with "INVALID_ARGUMENT".
   explicit Client(const ClientOptions& options);
@@ -284,6 +370,23 @@ class Client {
   // progress mark after at most 1.5 s without one, until on_event returns false. It resumes by itself after
   // failures. on_error gets the error that ends it otherwise, such as "HISTORY_TRUNCATED" or "CLOSED".
   void Watch(WatchOptions options, EventCallback on_event, ErrorCallback on_error);
+
+  // Gets one page of the archived transactions that changed a key or a range, newest first. The archive is a few
+  // seconds behind the cluster. The reason of the error is "INCOMPATIBLE" if the node has no archive.
+  void ReadHistory(const HistoryOptions& options, std::function<void(HistoryPage)> on_page, ErrorCallback on_error);
+  // Gets one page of the rows that a range had in the past. The reason of the error is "HISTORY_TRUNCATED" if the
+  // archive no longer has that state, and "SNAPSHOT_UNKNOWN" if it does not have it yet.
+  void ScanAsOf(const ScanAsOfOptions& options, std::function<void(PastPage)> on_page, ErrorCallback on_error);
+
+  // Creates a named consumer, whose position is stored in the cluster. One that exists with the same prefix and
+  // previous_values keeps its position.
+  void CreateConsumer(std::string_view name, const ConsumerOptions& options, EndCallback on_end);
+  // Makes the caller a member of a consumer until options.should_stop or an error. The members divide the keys among
+  // them, and take over from one that has died. It passes the changes to function, in version order for each key, with
+  // a transaction whose first condition and mutation move the position. So the writes of function take effect exactly
+  // once. It can get the same changes again, so its other effects happen at least once. The events are valid until it
+  // has called Commit or Fail.
+  void RunConsumer(std::string_view name, MemberOptions options, ConsumerFunction function, EndCallback on_end);
 
  private:
   std::shared_ptr<internal::NodeSet> nodes_;

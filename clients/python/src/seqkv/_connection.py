@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import Future, wait
+from io import BufferedReader
 from typing import Any
 
 from ._types import Error
@@ -73,6 +74,37 @@ def connect_socket(host: str, port: int, timeout: float) -> socket.socket:
     return socket.create_connection(last_address, timeout)
 
 
+def read_replies(source: BufferedReader, count: int) -> list[Any]:
+    """Parses the elements of an array in one loop, because a call for each would take as long as the parsing."""
+    replies: list[Any] = []
+    for _ in range(count):
+        line = source.readline()
+        marker = line[:1]
+        if line[-2:] != b"\r\n":
+            raise ConnectionError("node closed the connection")
+        if marker == b"$":
+            length = int(line[1:])
+            if length < 0:
+                replies.append(None)
+                continue
+            replies.append(source.read(length))
+            if not source.read(2).endswith(b"\n"):
+                raise ConnectionError("node closed the connection")
+        elif marker == b":":
+            replies.append(int(line[1:]))
+        elif marker == b"*":
+            length = int(line[1:])
+            replies.append(None if length < 0 else read_replies(source, length))
+        elif marker == b"+":
+            replies.append(line[1:-2])
+        elif marker == b"-":
+            reason, _, message = line[1:-2].decode(errors="replace").partition(" ")
+            replies.append(ReplyError("UNAUTHENTICATED" if reason == "WRONGPASS" else reason, message))
+        else:
+            raise ConnectionError(f"reply is {line[:32]!r}, expected RESP; use the address of --resp-listen")
+    return replies
+
+
 class Connection:
     """Runs one command at a time. It raises `ReplyError` for an error reply, and `OSError` if it is unusable."""
 
@@ -84,6 +116,8 @@ class Connection:
         self._input = self._socket.makefile("rb")
         self._owner_pid = os.getpid()
         self._awaits_reply = False
+        self.version = 0
+        """The highest version that `VersionFloor` has seen in the replies."""
 
     def is_reusable(self) -> bool:
         """Reports whether the next reply will answer the next command. After a fork, another process may read it."""
@@ -106,25 +140,4 @@ class Connection:
         return reply
 
     def read_reply(self) -> Any:
-        line = self._input.readline()
-        if not line.endswith(b"\r\n"):
-            raise ConnectionError("node closed the connection")
-        marker = line[:1]
-        if marker == b"-":
-            reason, _, message = line[1:-2].decode(errors="replace").partition(" ")
-            return ReplyError("UNAUTHENTICATED" if reason == "WRONGPASS" else reason, message)
-        if marker == b"+":
-            return line[1:-2]
-        if marker not in b":$*":
-            raise ConnectionError(f"reply is {line[:32]!r}, expected RESP; use the address of --resp-listen")
-        number = int(line[1:])
-        if marker == b":":
-            return number
-        if number < 0:
-            return None
-        if marker == b"*":
-            return [self.read_reply() for _ in range(number)]
-        bulk = self._input.read(number + 2)
-        if len(bulk) < number + 2:
-            raise ConnectionError("node closed the connection")
-        return bulk[:-2]
+        return read_replies(self._input, 1)[0]

@@ -12,6 +12,7 @@ from contextlib import closing, suppress
 from typing import Any
 
 from ._connection import Argument, Connection, ReplyError, encode_command, is_interruption
+from ._floor import PROBE_COMMAND, VersionFloor
 from ._types import Error
 from ._upload import UploadHistory
 
@@ -22,10 +23,9 @@ FIRST_ATTEMPT_TIMEOUT = 0.5
 MAX_ROUND_DELAY = 0.05
 # The time between two probes of the first node while commands go to another one.
 PROBE_INTERVAL = 2.0
-PROBE_COMMAND = encode_command(("SEQKV.READ", 0))
 MAX_IDLE_CONNECTIONS = 64
 # After these errors a command is sent to the next node.
-FAILOVER_REASONS = frozenset({"UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELED", "OUTCOME_UNKNOWN"})
+FAILOVER_REASONS = frozenset({"UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELED", "OUTCOME_UNKNOWN", "STANDBY"})
 # How long call_through_outage repeats a command, and after which errors.
 OUTAGE_TIMEOUT = 30.0
 OUTAGE_REASONS = FAILOVER_REASONS | {"OVERLOADED", "DISK_FULL"}
@@ -79,12 +79,21 @@ class Node:
             raise
         return connection
 
-    def take_connection(self, timeout: float) -> Connection:
+    def _take_idle_connection(self) -> Connection | None:
         with suppress(IndexError):
             while not (connection := self._idle_connections.pop()).is_reusable():
                 connection.close()
             return connection
-        return self.connect(timeout)
+        return None
+
+    def take_connection(self, floor: VersionFloor, timeout: float) -> Connection:
+        connection = self._take_idle_connection() or self.connect(timeout)
+        try:
+            floor.check_connection(connection, timeout)
+        except BaseException:
+            connection.close()
+            raise
+        return connection
 
     def call(self, connection: Connection, command: bytes, timeout: float) -> Any:
         """Runs command, and then keeps connection for another call or closes it."""
@@ -105,13 +114,14 @@ class Node:
 class NodeSet:
     """Sends each command to the first node. It moves on while a node fails, and returns once the first serves."""
 
-    def __init__(self, nodes: list[Node]) -> None:
+    def __init__(self, nodes: list[Node], floor: VersionFloor) -> None:
         if not nodes:
             raise ValueError("endpoints is empty, expected at least one host:port")
         self.nodes = nodes
         self.preferred_index = 0
         self._next_probe_time = 0.0
         self._uploads = UploadHistory()
+        self._floor = floor
 
     def _select_node(self) -> int:
         index = self.preferred_index
@@ -122,6 +132,7 @@ class NodeSet:
 
     def _probe_first_node(self) -> None:
         with suppress(OSError, Error), closing(self.nodes[0].connect(FIRST_ATTEMPT_TIMEOUT)) as connection:
+            self._floor.check_connection(connection, FIRST_ATTEMPT_TIMEOUT)
             connection.call(PROBE_COMMAND, FIRST_ATTEMPT_TIMEOUT)
             self.preferred_index = 0
 
@@ -141,11 +152,13 @@ class NodeSet:
         needs_whole_timeout = len(self.nodes) == 1 or self._uploads.is_slow(len(command))
         attempt_timeout = CALL_TIMEOUT if needs_whole_timeout else min_attempt_timeout
         try:
-            return self._run_attempts(command, start_time + timeout, reasons, attempt_timeout)
+            return self._run_attempts(arguments[0], command, start_time + timeout, reasons, attempt_timeout)
         finally:
             self._uploads.record_call(len(command), time.monotonic() - start_time)
 
-    def _run_attempts(self, command: bytes, deadline: float, reasons: frozenset[str], attempt_timeout: float) -> Any:
+    def _run_attempts(
+        self, name: Argument, command: bytes, deadline: float, reasons: frozenset[str], attempt_timeout: float
+    ) -> Any:
         first_index = self._select_node()
         may_have_run = False
         error: Error
@@ -154,8 +167,10 @@ class NodeSet:
             node, connection = self.nodes[index], None
             timeout_time = time.monotonic() + attempt_timeout
             try:
-                connection = node.take_connection(attempt_timeout)
-                return node.call(connection, command, attempt_timeout)
+                connection = node.take_connection(self._floor, attempt_timeout)
+                reply = node.call(connection, command, attempt_timeout)
+                self._floor.record_reply(connection, name, reply)
+                return reply
             except OSError as cause:
                 if is_interruption(cause, timeout_time):
                     raise

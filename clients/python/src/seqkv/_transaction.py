@@ -43,7 +43,12 @@ class Transaction:
     """
 
     def __init__(
-        self, nodes: NodeSet, idempotency_key: bytes | str | None, idempotency_ttl: float | None, start_time: float
+        self,
+        nodes: NodeSet,
+        idempotency_key: bytes | str | None,
+        idempotency_ttl: float | None,
+        start_time: float,
+        label: str = "",
     ) -> None:
         self.id: str | None = None
         """The ID under which this attempt commits. The first read sets it."""
@@ -56,6 +61,7 @@ class Transaction:
         self._idempotency: list[Argument] = [] if idempotency_key is None else ["IDEMPOTENCY-KEY", idempotency_key]
         if idempotency_ttl is not None:
             self._idempotency += ("IDEMPOTENCY-TTL", convert_to_milliseconds(idempotency_ttl))
+        self._label: list[Argument] = ["LABEL", label] if label else []
         self._read_keys: dict[bytes, None] = {}
         self._read_ranges: list[Argument] = []
         self._conditions: list[Argument] = []
@@ -236,7 +242,9 @@ class Transaction:
             chunk = dict(recorded[offset : offset + keys_per_check])
             try:
                 # A fresh read waits for the deletion of expired keys. It gets all, so that one retry is enough.
-                if self._nodes.call(["SEQKV.READ", len(chunk), *chunk])[2][1::2] != list(chunk.values()):
+                # A node of protocol version 5 refuses KEYS-ONLY, which the smaller chunks do not need.
+                options = ["KEYS-ONLY"] if len(chunk) > FALLBACK_KEYS_PER_EXPIRY_CHECK else []
+                if self._nodes.call(["SEQKV.READ", len(chunk), *chunk, *options])[2][1::2] != list(chunk.values()):
                     self._error = Error("SNAPSHOT_EXPIRED", "snapshot has a key that expired before the transaction")
                 offset += len(chunk)
             except Error as error:
@@ -274,6 +282,7 @@ class Transaction:
         statements += self._mutations.encode(range(len(self._mutations.statements)))
         if not statements:
             return Outcome(Status.COMMITTED, version=self.read_version or 0)
+        statements += self._label
         if self.read_version is not None:
             statements += ("READ-VERSION", self.read_version, *self._read_ranges)
         for key in self._read_keys:

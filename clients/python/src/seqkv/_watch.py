@@ -14,6 +14,15 @@ RETRY_DELAY = 0.25
 
 
 @dataclass(frozen=True)
+class PreviousValue:
+    """The state of a key just before a change. `value` is None if the key was absent."""
+
+    value: bytes | None
+    version: int
+    expire_time_microseconds: int
+
+
+@dataclass(frozen=True)
 class Change:
     """A put of `value`, a delete, or a delete of the keys from `key` up to but excluding `end`."""
 
@@ -22,6 +31,8 @@ class Change:
     value: bytes
     end: bytes
     expire_time_microseconds: int
+    previous: PreviousValue | None = None
+    """None unless it was requested and is known."""
 
 
 @dataclass(frozen=True)
@@ -33,12 +44,19 @@ class Event:
     """Empty for the deletes of expired keys."""
     commit_time_microseconds: int
     changes: list[Change]
+    label: str = ""
 
 
 def decode_change(reply: Any) -> Change:
-    kind, key, operand, expire_time = reply
+    kind, key, operand, expire_time = reply[:4]
     value, end = (b"", operand) if kind == b"DELETE_RANGE" else (operand, b"")
-    return Change(kind.decode(), key, value, end, expire_time)
+    return Change(kind.decode(), key, value, end, expire_time, PreviousValue(*reply[4][:3]) if len(reply) > 4 else None)
+
+
+def decode_event(reply: Any) -> Event:
+    version, transaction_id, commit_time, changes = reply[:4]
+    label = reply[4].decode() if len(reply) > 4 else ""
+    return Event(version, transaction_id.decode(), commit_time, list(map(decode_change, changes)), label)
 
 
 def poll_events(nodes: NodeSet, range_options: list[Argument], after_version: int | None) -> Iterator[Event]:
@@ -53,8 +71,9 @@ def poll_events(nodes: NodeSet, range_options: list[Argument], after_version: in
                     raise
                 time.sleep(RETRY_DELAY)
                 continue
-            for after_version, transaction_id, commit_time, changes in reply:
-                yield Event(after_version, transaction_id.decode(), commit_time, list(map(decode_change, changes)))
+            for event in map(decode_event, reply):
+                after_version = event.version
+                yield event
     finally:
         for node in nodes.nodes:
             node.close_idle_connections()

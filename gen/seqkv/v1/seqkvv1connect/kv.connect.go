@@ -61,6 +61,20 @@ const (
 	KVServiceGetTopProcedure = "/seqkv.v1.KVService/GetTop"
 	// KVServiceWatchProcedure is the fully-qualified name of the KVService's Watch RPC.
 	KVServiceWatchProcedure = "/seqkv.v1.KVService/Watch"
+	// KVServiceHistoryProcedure is the fully-qualified name of the KVService's History RPC.
+	KVServiceHistoryProcedure = "/seqkv.v1.KVService/History"
+	// KVServiceScanAsOfProcedure is the fully-qualified name of the KVService's ScanAsOf RPC.
+	KVServiceScanAsOfProcedure = "/seqkv.v1.KVService/ScanAsOf"
+	// KVServiceCreateConsumerProcedure is the fully-qualified name of the KVService's CreateConsumer
+	// RPC.
+	KVServiceCreateConsumerProcedure = "/seqkv.v1.KVService/CreateConsumer"
+	// KVServiceDeleteConsumerProcedure is the fully-qualified name of the KVService's DeleteConsumer
+	// RPC.
+	KVServiceDeleteConsumerProcedure = "/seqkv.v1.KVService/DeleteConsumer"
+	// KVServiceListConsumersProcedure is the fully-qualified name of the KVService's ListConsumers RPC.
+	KVServiceListConsumersProcedure = "/seqkv.v1.KVService/ListConsumers"
+	// KVServiceConsumeProcedure is the fully-qualified name of the KVService's Consume RPC.
+	KVServiceConsumeProcedure = "/seqkv.v1.KVService/Consume"
 )
 
 // KVServiceClient is a client for the seqkv.v1.KVService service.
@@ -90,6 +104,20 @@ type KVServiceClient interface {
 	// Streams the transactions that change a key range, each once and in version order, with a progress mark
 	// at least every 1.5 s. After UNAVAILABLE, call any node with the last version received as after_version.
 	Watch(context.Context, *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchResponse], error)
+	// Reads one page of the archived transactions that changed a key, a prefix or a range, newest first. The archive is
+	// a few seconds behind the cluster. FAILED_PRECONDITION means that the node has no archive.
+	History(context.Context, *connect.Request[v1.HistoryRequest]) (*connect.Response[v1.HistoryResponse], error)
+	// Reads one page of the rows that a prefix or a range had at a past time or version, from the archive.
+	ScanAsOf(context.Context, *connect.Request[v1.ScanAsOfRequest]) (*connect.Response[v1.ScanAsOfResponse], error)
+	// Creates a named consumer. One that exists with the same prefix and previous_values keeps its position.
+	CreateConsumer(context.Context, *connect.Request[v1.CreateConsumerRequest]) (*connect.Response[v1.CreateConsumerResponse], error)
+	// Deletes a consumer. It succeeds also if the consumer is absent.
+	DeleteConsumer(context.Context, *connect.Request[v1.DeleteConsumerRequest]) (*connect.Response[v1.DeleteConsumerResponse], error)
+	// Reports the position and the lag of each consumer whose prefix the token may read.
+	ListConsumers(context.Context, *connect.Request[v1.ListConsumersRequest]) (*connect.Response[v1.ListConsumersResponse], error)
+	// Returns the changes that follow the stored position of one member of a consumer, or none after about 1 s. It returns
+	// them again until their checkpoint is committed.
+	Consume(context.Context, *connect.Request[v1.ConsumeRequest]) (*connect.Response[v1.ConsumeResponse], error)
 }
 
 // NewKVServiceClient constructs a client for the seqkv.v1.KVService service. By default, it uses
@@ -169,6 +197,42 @@ func NewKVServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...c
 			connect.WithSchema(kVServiceMethods.ByName("Watch")),
 			connect.WithClientOptions(opts...),
 		),
+		history: connect.NewClient[v1.HistoryRequest, v1.HistoryResponse](
+			httpClient,
+			baseURL+KVServiceHistoryProcedure,
+			connect.WithSchema(kVServiceMethods.ByName("History")),
+			connect.WithClientOptions(opts...),
+		),
+		scanAsOf: connect.NewClient[v1.ScanAsOfRequest, v1.ScanAsOfResponse](
+			httpClient,
+			baseURL+KVServiceScanAsOfProcedure,
+			connect.WithSchema(kVServiceMethods.ByName("ScanAsOf")),
+			connect.WithClientOptions(opts...),
+		),
+		createConsumer: connect.NewClient[v1.CreateConsumerRequest, v1.CreateConsumerResponse](
+			httpClient,
+			baseURL+KVServiceCreateConsumerProcedure,
+			connect.WithSchema(kVServiceMethods.ByName("CreateConsumer")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteConsumer: connect.NewClient[v1.DeleteConsumerRequest, v1.DeleteConsumerResponse](
+			httpClient,
+			baseURL+KVServiceDeleteConsumerProcedure,
+			connect.WithSchema(kVServiceMethods.ByName("DeleteConsumer")),
+			connect.WithClientOptions(opts...),
+		),
+		listConsumers: connect.NewClient[v1.ListConsumersRequest, v1.ListConsumersResponse](
+			httpClient,
+			baseURL+KVServiceListConsumersProcedure,
+			connect.WithSchema(kVServiceMethods.ByName("ListConsumers")),
+			connect.WithClientOptions(opts...),
+		),
+		consume: connect.NewClient[v1.ConsumeRequest, v1.ConsumeResponse](
+			httpClient,
+			baseURL+KVServiceConsumeProcedure,
+			connect.WithSchema(kVServiceMethods.ByName("Consume")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -185,6 +249,12 @@ type kVServiceClient struct {
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	getTop           *connect.Client[v1.GetTopRequest, v1.GetTopResponse]
 	watch            *connect.Client[v1.WatchRequest, v1.WatchResponse]
+	history          *connect.Client[v1.HistoryRequest, v1.HistoryResponse]
+	scanAsOf         *connect.Client[v1.ScanAsOfRequest, v1.ScanAsOfResponse]
+	createConsumer   *connect.Client[v1.CreateConsumerRequest, v1.CreateConsumerResponse]
+	deleteConsumer   *connect.Client[v1.DeleteConsumerRequest, v1.DeleteConsumerResponse]
+	listConsumers    *connect.Client[v1.ListConsumersRequest, v1.ListConsumersResponse]
+	consume          *connect.Client[v1.ConsumeRequest, v1.ConsumeResponse]
 }
 
 // Read calls seqkv.v1.KVService.Read.
@@ -242,6 +312,36 @@ func (c *kVServiceClient) Watch(ctx context.Context, req *connect.Request[v1.Wat
 	return c.watch.CallServerStream(ctx, req)
 }
 
+// History calls seqkv.v1.KVService.History.
+func (c *kVServiceClient) History(ctx context.Context, req *connect.Request[v1.HistoryRequest]) (*connect.Response[v1.HistoryResponse], error) {
+	return c.history.CallUnary(ctx, req)
+}
+
+// ScanAsOf calls seqkv.v1.KVService.ScanAsOf.
+func (c *kVServiceClient) ScanAsOf(ctx context.Context, req *connect.Request[v1.ScanAsOfRequest]) (*connect.Response[v1.ScanAsOfResponse], error) {
+	return c.scanAsOf.CallUnary(ctx, req)
+}
+
+// CreateConsumer calls seqkv.v1.KVService.CreateConsumer.
+func (c *kVServiceClient) CreateConsumer(ctx context.Context, req *connect.Request[v1.CreateConsumerRequest]) (*connect.Response[v1.CreateConsumerResponse], error) {
+	return c.createConsumer.CallUnary(ctx, req)
+}
+
+// DeleteConsumer calls seqkv.v1.KVService.DeleteConsumer.
+func (c *kVServiceClient) DeleteConsumer(ctx context.Context, req *connect.Request[v1.DeleteConsumerRequest]) (*connect.Response[v1.DeleteConsumerResponse], error) {
+	return c.deleteConsumer.CallUnary(ctx, req)
+}
+
+// ListConsumers calls seqkv.v1.KVService.ListConsumers.
+func (c *kVServiceClient) ListConsumers(ctx context.Context, req *connect.Request[v1.ListConsumersRequest]) (*connect.Response[v1.ListConsumersResponse], error) {
+	return c.listConsumers.CallUnary(ctx, req)
+}
+
+// Consume calls seqkv.v1.KVService.Consume.
+func (c *kVServiceClient) Consume(ctx context.Context, req *connect.Request[v1.ConsumeRequest]) (*connect.Response[v1.ConsumeResponse], error) {
+	return c.consume.CallUnary(ctx, req)
+}
+
 // KVServiceHandler is an implementation of the seqkv.v1.KVService service.
 type KVServiceHandler interface {
 	// Reads keys from one snapshot.
@@ -269,6 +369,20 @@ type KVServiceHandler interface {
 	// Streams the transactions that change a key range, each once and in version order, with a progress mark
 	// at least every 1.5 s. After UNAVAILABLE, call any node with the last version received as after_version.
 	Watch(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchResponse]) error
+	// Reads one page of the archived transactions that changed a key, a prefix or a range, newest first. The archive is
+	// a few seconds behind the cluster. FAILED_PRECONDITION means that the node has no archive.
+	History(context.Context, *connect.Request[v1.HistoryRequest]) (*connect.Response[v1.HistoryResponse], error)
+	// Reads one page of the rows that a prefix or a range had at a past time or version, from the archive.
+	ScanAsOf(context.Context, *connect.Request[v1.ScanAsOfRequest]) (*connect.Response[v1.ScanAsOfResponse], error)
+	// Creates a named consumer. One that exists with the same prefix and previous_values keeps its position.
+	CreateConsumer(context.Context, *connect.Request[v1.CreateConsumerRequest]) (*connect.Response[v1.CreateConsumerResponse], error)
+	// Deletes a consumer. It succeeds also if the consumer is absent.
+	DeleteConsumer(context.Context, *connect.Request[v1.DeleteConsumerRequest]) (*connect.Response[v1.DeleteConsumerResponse], error)
+	// Reports the position and the lag of each consumer whose prefix the token may read.
+	ListConsumers(context.Context, *connect.Request[v1.ListConsumersRequest]) (*connect.Response[v1.ListConsumersResponse], error)
+	// Returns the changes that follow the stored position of one member of a consumer, or none after about 1 s. It returns
+	// them again until their checkpoint is committed.
+	Consume(context.Context, *connect.Request[v1.ConsumeRequest]) (*connect.Response[v1.ConsumeResponse], error)
 }
 
 // NewKVServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -344,6 +458,42 @@ func NewKVServiceHandler(svc KVServiceHandler, opts ...connect.HandlerOption) (s
 		connect.WithSchema(kVServiceMethods.ByName("Watch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	kVServiceHistoryHandler := connect.NewUnaryHandler(
+		KVServiceHistoryProcedure,
+		svc.History,
+		connect.WithSchema(kVServiceMethods.ByName("History")),
+		connect.WithHandlerOptions(opts...),
+	)
+	kVServiceScanAsOfHandler := connect.NewUnaryHandler(
+		KVServiceScanAsOfProcedure,
+		svc.ScanAsOf,
+		connect.WithSchema(kVServiceMethods.ByName("ScanAsOf")),
+		connect.WithHandlerOptions(opts...),
+	)
+	kVServiceCreateConsumerHandler := connect.NewUnaryHandler(
+		KVServiceCreateConsumerProcedure,
+		svc.CreateConsumer,
+		connect.WithSchema(kVServiceMethods.ByName("CreateConsumer")),
+		connect.WithHandlerOptions(opts...),
+	)
+	kVServiceDeleteConsumerHandler := connect.NewUnaryHandler(
+		KVServiceDeleteConsumerProcedure,
+		svc.DeleteConsumer,
+		connect.WithSchema(kVServiceMethods.ByName("DeleteConsumer")),
+		connect.WithHandlerOptions(opts...),
+	)
+	kVServiceListConsumersHandler := connect.NewUnaryHandler(
+		KVServiceListConsumersProcedure,
+		svc.ListConsumers,
+		connect.WithSchema(kVServiceMethods.ByName("ListConsumers")),
+		connect.WithHandlerOptions(opts...),
+	)
+	kVServiceConsumeHandler := connect.NewUnaryHandler(
+		KVServiceConsumeProcedure,
+		svc.Consume,
+		connect.WithSchema(kVServiceMethods.ByName("Consume")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/seqkv.v1.KVService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case KVServiceReadProcedure:
@@ -368,6 +518,18 @@ func NewKVServiceHandler(svc KVServiceHandler, opts ...connect.HandlerOption) (s
 			kVServiceGetTopHandler.ServeHTTP(w, r)
 		case KVServiceWatchProcedure:
 			kVServiceWatchHandler.ServeHTTP(w, r)
+		case KVServiceHistoryProcedure:
+			kVServiceHistoryHandler.ServeHTTP(w, r)
+		case KVServiceScanAsOfProcedure:
+			kVServiceScanAsOfHandler.ServeHTTP(w, r)
+		case KVServiceCreateConsumerProcedure:
+			kVServiceCreateConsumerHandler.ServeHTTP(w, r)
+		case KVServiceDeleteConsumerProcedure:
+			kVServiceDeleteConsumerHandler.ServeHTTP(w, r)
+		case KVServiceListConsumersProcedure:
+			kVServiceListConsumersHandler.ServeHTTP(w, r)
+		case KVServiceConsumeProcedure:
+			kVServiceConsumeHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -419,4 +581,28 @@ func (UnimplementedKVServiceHandler) GetTop(context.Context, *connect.Request[v1
 
 func (UnimplementedKVServiceHandler) Watch(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("seqkv.v1.KVService.Watch is not implemented"))
+}
+
+func (UnimplementedKVServiceHandler) History(context.Context, *connect.Request[v1.HistoryRequest]) (*connect.Response[v1.HistoryResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("seqkv.v1.KVService.History is not implemented"))
+}
+
+func (UnimplementedKVServiceHandler) ScanAsOf(context.Context, *connect.Request[v1.ScanAsOfRequest]) (*connect.Response[v1.ScanAsOfResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("seqkv.v1.KVService.ScanAsOf is not implemented"))
+}
+
+func (UnimplementedKVServiceHandler) CreateConsumer(context.Context, *connect.Request[v1.CreateConsumerRequest]) (*connect.Response[v1.CreateConsumerResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("seqkv.v1.KVService.CreateConsumer is not implemented"))
+}
+
+func (UnimplementedKVServiceHandler) DeleteConsumer(context.Context, *connect.Request[v1.DeleteConsumerRequest]) (*connect.Response[v1.DeleteConsumerResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("seqkv.v1.KVService.DeleteConsumer is not implemented"))
+}
+
+func (UnimplementedKVServiceHandler) ListConsumers(context.Context, *connect.Request[v1.ListConsumersRequest]) (*connect.Response[v1.ListConsumersResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("seqkv.v1.KVService.ListConsumers is not implemented"))
+}
+
+func (UnimplementedKVServiceHandler) Consume(context.Context, *connect.Request[v1.ConsumeRequest]) (*connect.Response[v1.ConsumeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("seqkv.v1.KVService.Consume is not implemented"))
 }

@@ -4,6 +4,7 @@ package s3test
 import (
 	"bytes"
 	"encoding/xml"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -200,7 +201,15 @@ func (s *Server) applyRequest(
 		return http.StatusNotFound, []byte("<Error><Code>NoSuchKey</Code></Error>")
 	}
 	header.Set("ETag", strconv.Quote(versions[len(versions)-1].id))
-	return http.StatusOK, versions[len(versions)-1].data
+	data, first, last := versions[len(versions)-1].data, 0, 0
+	if _, err := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &first, &last); err != nil {
+		return http.StatusOK, data
+	} else if first >= len(data) {
+		return http.StatusRequestedRangeNotSatisfiable, []byte("<Error><Code>InvalidRange</Code></Error>")
+	}
+	last = min(last, len(data)-1)
+	header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", first, last, len(data)))
+	return http.StatusPartialContent, data[first : last+1]
 }
 
 func isConditionMet(header http.Header, versions []version) bool {

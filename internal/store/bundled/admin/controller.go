@@ -56,6 +56,8 @@ type ControllerConfig struct {
 	PartitionRate int64
 	// RelayCount is the number of processes that take nodes.
 	RelayCount int
+	// TakeProposalDuration is that of partition.Set.
+	TakeProposalDuration func() time.Duration
 }
 
 // Controller commits new topologies: those that an Operator requests, and those that follow from reports.

@@ -61,6 +61,7 @@ func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *
 	topology.PlanProgress(next, view.Reports, view.LastReports, l.versions[0].version)
 	bulkLoad := l.config.Cluster.GetState().GetBulkLoad()
 	topology.KeepStagedCopies(next, view.Topology, bulkLoad, view.Reports)
+	topology.KeepFallbackCopies(next, view.Topology, l.config.Cluster.GetState().GetReplication(), view.Reports)
 	// view.Lost excludes pauses of this process, and lastSeen excludes the time before it became the leader.
 	isLost := func(name string) bool {
 		return slices.Contains(view.Lost, name) && now.Sub(l.lastSeen[name]) > l.config.RebuildDelay
@@ -75,13 +76,14 @@ func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *
 	}
 	if now.Sub(l.lastSizing) >= l.config.BalanceInterval {
 		l.lastSizing = now
-		l.queueSizer.PlanRound(next, view.Reports, now)
+		queueing := l.config.TakeProposalDuration() - 2*membership.GetDelay(view.Local)
+		l.queueSizer.PlanRound(next, view.Reports, queueing, now)
 	}
 	select {
 	case usages := <-l.usages:
 		l.usages = nil
-		// A part of a load says nothing about the sizes of its shards.
-		if !store.IsBulkLoadOpen(bulkLoad) {
+		// A part of a load or of a standby's copy says nothing about the sizes of its shards.
+		if !store.IsBulkLoadOpen(bulkLoad) && !l.config.Cluster.GetState().GetRestoring() {
 			l.planner.PlanRound(next, view.Reports, usages)
 		}
 	default:

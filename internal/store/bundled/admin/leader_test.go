@@ -40,7 +40,10 @@ func newLeaderFixture(t *testing.T) *leaderFixture {
 	layout, err := topology.PlanCluster("cluster", processes, &clusterpb.InitRequest{PartitionCount: 1, IsManual: true})
 	require.NoError(t, err)
 	view.Topology, view.Local = layout, view.Reports["a"]
-	controller := NewController(ControllerConfig{Cluster: statelessCluster{}, RebuildDelay: testRebuildDelay})
+	controller := NewController(ControllerConfig{
+		Cluster: statelessCluster{}, RebuildDelay: testRebuildDelay,
+		TakeProposalDuration: func() time.Duration { return 0 },
+	})
 	return &leaderFixture{t: t, leader: controller.newLeaderState(&sync.WaitGroup{}), view: view}
 }
 

@@ -43,7 +43,7 @@ func (c *Controller) ServeSpread(ctx context.Context, conn *wire.Conn, frame wir
 		// Another process of the load has placed it.
 	case pb.BulkLoad_PHASE_RESERVED:
 		isAvailable := c.config.Cluster.GetView().GetAvailability().CanTakeOver
-		if err := topology.PlanSpread(next, &request, c.config.MinShardBytes, isAvailable); err != nil {
+		if err := topology.PlanSpread(next, state.BulkLoad.Number, &request, c.config.MinShardBytes, isAvailable); err != nil {
 			return err
 		}
 	default:

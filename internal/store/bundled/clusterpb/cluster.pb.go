@@ -91,6 +91,8 @@ const (
 	// Chunk.shards of the chunks that the store has received from the log. Each element of Chunk.entries is the last
 	// version of a batch, or empty if shards lacks that batch. It has no heartbeats, and needs cluster version 6.
 	StreamRequest_KIND_FORWARDED StreamRequest_Kind = 4
+	// Whole queue entries in Chunk.records, with a heartbeat every tick. It needs cluster version 6.
+	StreamRequest_KIND_RECORDS StreamRequest_Kind = 5
 )
 
 // Enum value maps for StreamRequest_Kind.
@@ -101,6 +103,7 @@ var (
 		2: "KIND_SUMMARIES",
 		3: "KIND_ENTRIES",
 		4: "KIND_FORWARDED",
+		5: "KIND_RECORDS",
 	}
 	StreamRequest_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -108,6 +111,7 @@ var (
 		"KIND_SUMMARIES":   2,
 		"KIND_ENTRIES":     3,
 		"KIND_FORWARDED":   4,
+		"KIND_RECORDS":     5,
 	}
 )
 
@@ -593,9 +597,11 @@ type Topology struct {
 	// The number of open partitions follows the bytes that are enqueued.
 	HasDefaultPartitionCount bool `protobuf:"varint,8,opt,name=has_default_partition_count,json=hasDefaultPartitionCount,proto3" json:"has_default_partition_count,omitempty"`
 	// Two processes exchange reports only if one of them has a partition. It needs cluster version 6.
-	UsesDigests   bool `protobuf:"varint,9,opt,name=uses_digests,json=usesDigests,proto3" json:"uses_digests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UsesDigests bool `protobuf:"varint,9,opt,name=uses_digests,json=usesDigests,proto3" json:"uses_digests,omitempty"`
+	// The last bulk load whose range was divided into shards.
+	SpreadLoadNumber uint64 `protobuf:"varint,10,opt,name=spread_load_number,json=spreadLoadNumber,proto3" json:"spread_load_number,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -689,6 +695,13 @@ func (x *Topology) GetUsesDigests() bool {
 		return x.UsesDigests
 	}
 	return false
+}
+
+func (x *Topology) GetSpreadLoadNumber() uint64 {
+	if x != nil {
+		return x.SpreadLoadNumber
+	}
+	return 0
 }
 
 // Identity is the file that ties a data directory to a process and a cluster.
@@ -1375,6 +1388,8 @@ type StoredPosition struct {
 	RestoreTime int64                  `protobuf:"varint,4,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
 	// The complete copies.
 	Extents []*Extent `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"`
+	// A lower bound of the epoch of the batch. Earlier releases send zero.
+	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The last step of a bulk load.
 	BulkLoad      *pb.BulkLoad `protobuf:"bytes,60,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1446,6 +1461,13 @@ func (x *StoredPosition) GetExtents() []*Extent {
 	return nil
 }
 
+func (x *StoredPosition) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 func (x *StoredPosition) GetBulkLoad() *pb.BulkLoad {
 	if x != nil {
 		return x.BulkLoad
@@ -1479,10 +1501,12 @@ type Report struct {
 	Readiness  Readiness `protobuf:"varint,90,opt,name=readiness,proto3,enum=seqkv.cluster.v1.Readiness" json:"readiness,omitempty"`
 	IsDiskFull bool      `protobuf:"varint,14,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// The disk is too full even for transactions that only delete.
-	IsDiskExhausted bool   `protobuf:"varint,46,opt,name=is_disk_exhausted,json=isDiskExhausted,proto3" json:"is_disk_exhausted,omitempty"`
-	IsStopping      bool   `protobuf:"varint,15,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	Build           string `protobuf:"bytes,16,opt,name=build,proto3" json:"build,omitempty"`
-	MaxVersion      uint32 `protobuf:"varint,17,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	IsDiskExhausted bool `protobuf:"varint,46,opt,name=is_disk_exhausted,json=isDiskExhausted,proto3" json:"is_disk_exhausted,omitempty"`
+	// Absent if the file system does not report it, and before protocol version 6.
+	FreeBytes  *uint64 `protobuf:"varint,210,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
+	IsStopping bool    `protobuf:"varint,15,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	Build      string  `protobuf:"bytes,16,opt,name=build,proto3" json:"build,omitempty"`
+	MaxVersion uint32  `protobuf:"varint,17,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	// Median of the mean round trips to the peers, in microseconds. Only protocol version 4 sets it.
 	Latency int64 `protobuf:"varint,30,opt,name=latency,proto3" json:"latency,omitempty"`
 	// Median of the delays to the peers, which exclude queueing, in microseconds. Set from protocol version 5.
@@ -1693,6 +1717,13 @@ func (x *Report) GetIsDiskExhausted() bool {
 		return x.IsDiskExhausted
 	}
 	return false
+}
+
+func (x *Report) GetFreeBytes() uint64 {
+	if x != nil && x.FreeBytes != nil {
+		return *x.FreeBytes
+	}
+	return 0
 }
 
 func (x *Report) GetIsStopping() bool {
@@ -2799,9 +2830,8 @@ type StreamRequest struct {
 	Extents   []*Extent              `protobuf:"bytes,4,rep,name=extents,proto3" json:"extents,omitempty"`
 	// Least time in microseconds between two chunks that are not full.
 	Interval int64 `protobuf:"varint,5,opt,name=interval,proto3" json:"interval,omitempty"`
-	// With KIND_BATCHES: chunks may have Chunk.joined, and batches may wait for a tick. A store may ignore it.
-	IsJoined bool `protobuf:"varint,6,opt,name=is_joined,json=isJoined,proto3" json:"is_joined,omitempty"`
-	// With is_joined: chunks may have Chunk.shards. A store of protocol version 5 ignores it.
+	// With KIND_BATCHES: batches may wait for a round, and chunks may have Chunk.shards. A store of protocol version 5
+	// ignores it.
 	AcceptsShards bool `protobuf:"varint,7,opt,name=accepts_shards,json=acceptsShards,proto3" json:"accepts_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2870,13 +2900,6 @@ func (x *StreamRequest) GetInterval() int64 {
 		return x.Interval
 	}
 	return 0
-}
-
-func (x *StreamRequest) GetIsJoined() bool {
-	if x != nil {
-		return x.IsJoined
-	}
-	return false
 }
 
 func (x *StreamRequest) GetAcceptsShards() bool {
@@ -3420,7 +3443,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x05Shard\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x129\n" +
 	"\tplacement\x18\x02 \x01(\v2\x1b.seqkv.cluster.v1.PlacementR\tplacement\x12!\n" +
-	"\fis_automatic\x18\x03 \x01(\bR\visAutomatic\"\x8e\x03\n" +
+	"\fis_automatic\x18\x03 \x01(\bR\visAutomatic\"\xbc\x03\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -3433,7 +3456,9 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x06 \x03(\v2\x17.seqkv.cluster.v1.ShardR\x06shards\x12\x1b\n" +
 	"\tis_manual\x18\a \x01(\bR\bisManual\x12=\n" +
 	"\x1bhas_default_partition_count\x18\b \x01(\bR\x18hasDefaultPartitionCount\x12!\n" +
-	"\fuses_digests\x18\t \x01(\bR\vusesDigests\"V\n" +
+	"\fuses_digests\x18\t \x01(\bR\vusesDigests\x12,\n" +
+	"\x12spread_load_number\x18\n" +
+	" \x01(\x04R\x10spreadLoadNumber\"V\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
 	"\btopology\x18\x02 \x01(\v2\x1a.seqkv.cluster.v1.TopologyR\btopology\"\xc4\x01\n" +
@@ -3496,14 +3521,15 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x14_max_logged_sequence\"c\n" +
 	"\fImportReport\x120\n" +
 	"\x06extent\x18\x01 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12!\n" +
-	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\xed\x01\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\"\x83\x02\n" +
 	"\x0eStoredPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\x12!\n" +
 	"\frestore_time\x18\x04 \x01(\x03R\vrestoreTime\x122\n" +
-	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\x124\n" +
-	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\"\xae\x0f\n" +
+	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x124\n" +
+	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\"\xe2\x0f\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3523,7 +3549,9 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\treadiness\x18Z \x01(\x0e2\x1b.seqkv.cluster.v1.ReadinessR\treadiness\x12 \n" +
 	"\fis_disk_full\x18\x0e \x01(\bR\n" +
 	"isDiskFull\x12*\n" +
-	"\x11is_disk_exhausted\x18. \x01(\bR\x0fisDiskExhausted\x12\x1f\n" +
+	"\x11is_disk_exhausted\x18. \x01(\bR\x0fisDiskExhausted\x12#\n" +
+	"\n" +
+	"free_bytes\x18\xd2\x01 \x01(\x04H\x00R\tfreeBytes\x88\x01\x01\x12\x1f\n" +
 	"\vis_stopping\x18\x0f \x01(\bR\n" +
 	"isStopping\x12\x14\n" +
 	"\x05build\x18\x10 \x01(\tR\x05build\x12\x1f\n" +
@@ -3553,13 +3581,14 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tsend_time\x18d \x01(\x03R\bsendTime\x12\x1b\n" +
 	"\techo_time\x18e \x01(\x03R\bechoTime\x12$\n" +
 	"\rstalled_peers\x18\x8c\x01 \x03(\tR\fstalledPeers\x12<\n" +
-	"\x17unreachable_shard_count\x18\x8d\x01 \x01(\rH\x00R\x15unreachableShardCount\x88\x01\x01\x12-\n" +
+	"\x17unreachable_shard_count\x18\x8d\x01 \x01(\rH\x01R\x15unreachableShardCount\x88\x01\x01\x12-\n" +
 	"\x12table_read_latency\x18\x8e\x01 \x01(\x03R\x10tableReadLatency\x12'\n" +
 	"\x0fhas_slow_tables\x18\x8f\x01 \x01(\bR\rhasSlowTables\x12I\n" +
 	"\x0fstored_position\x18x \x01(\v2 .seqkv.cluster.v1.StoredPositionR\x0estoredPosition\x12%\n" +
 	"\x0eclient_version\x18y \x01(\x04R\rclientVersion\x12\x1a\n" +
 	"\bis_paced\x18\xaa\x01 \x01(\bR\aisPaced\x121\n" +
-	"\x06digest\x18\xab\x01 \x01(\v2\x18.seqkv.cluster.v1.DigestR\x06digestB\x1a\n" +
+	"\x06digest\x18\xab\x01 \x01(\v2\x18.seqkv.cluster.v1.DigestR\x06digestB\r\n" +
+	"\v_free_bytesB\x1a\n" +
 	"\x18_unreachable_shard_countJ\x04\b\"\x10#R\vqueue_delay\"f\n" +
 	"\x06Digest\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
@@ -3622,21 +3651,21 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"next_start\x18\x02 \x01(\fR\tnextStart\"C\n" +
 	"\fShardResults\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.seqkv.wire.v1.ReadResultR\aresults\"\xfb\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.seqkv.wire.v1.ReadResultR\aresults\"\x81\x03\n" +
 	"\rStreamRequest\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.seqkv.cluster.v1.StreamRequest.KindR\x04kind\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x04R\x05start\x122\n" +
 	"\aextents\x18\x04 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\x12\x1a\n" +
-	"\binterval\x18\x05 \x01(\x03R\binterval\x12\x1b\n" +
-	"\tis_joined\x18\x06 \x01(\bR\bisJoined\x12%\n" +
-	"\x0eaccepts_shards\x18\a \x01(\bR\racceptsShards\"h\n" +
+	"\binterval\x18\x05 \x01(\x03R\binterval\x12%\n" +
+	"\x0eaccepts_shards\x18\a \x01(\bR\racceptsShards\"z\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_BATCHES\x10\x01\x12\x12\n" +
 	"\x0eKIND_SUMMARIES\x10\x02\x12\x10\n" +
 	"\fKIND_ENTRIES\x10\x03\x12\x12\n" +
-	"\x0eKIND_FORWARDED\x10\x04\"\xf1\x03\n" +
+	"\x0eKIND_FORWARDED\x10\x04\x12\x10\n" +
+	"\fKIND_RECORDS\x10\x05J\x04\b\x06\x10\aR\tis_joined\"\xf1\x03\n" +
 	"\rExportRequest\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.seqkv.cluster.v1.ExportRequest.KindR\x04kind\x120\n" +
 	"\x06extent\x18\x02 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1a\n" +

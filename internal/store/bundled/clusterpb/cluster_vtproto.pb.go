@@ -155,6 +155,7 @@ func (m *Topology) CloneVT() *Topology {
 	r.IsManual = m.IsManual
 	r.HasDefaultPartitionCount = m.HasDefaultPartitionCount
 	r.UsesDigests = m.UsesDigests
+	r.SpreadLoadNumber = m.SpreadLoadNumber
 	if rhs := m.Processes; rhs != nil {
 		tmpContainer := make([]*Process, len(rhs))
 		for k, v := range rhs {
@@ -435,6 +436,7 @@ func (m *StoredPosition) CloneVT() *StoredPosition {
 	r.Version = m.Version
 	r.Horizon = m.Horizon
 	r.RestoreTime = m.RestoreTime
+	r.Epoch = m.Epoch
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*Extent, len(rhs))
 		for k, v := range rhs {
@@ -528,6 +530,10 @@ func (m *Report) CloneVT() *Report {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Extents = tmpContainer
+	}
+	if rhs := m.FreeBytes; rhs != nil {
+		tmpVal := *rhs
+		r.FreeBytes = &tmpVal
 	}
 	if rhs := m.UnreachableNames; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -934,7 +940,6 @@ func (m *StreamRequest) CloneVT() *StreamRequest {
 	r.Partition = m.Partition
 	r.Start = m.Start
 	r.Interval = m.Interval
-	r.IsJoined = m.IsJoined
 	r.AcceptsShards = m.AcceptsShards
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*Extent, len(rhs))
@@ -1393,6 +1398,9 @@ func (this *Topology) EqualVT(that *Topology) bool {
 	if this.UsesDigests != that.UsesDigests {
 		return false
 	}
+	if this.SpreadLoadNumber != that.SpreadLoadNumber {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1786,6 +1794,9 @@ func (this *StoredPosition) EqualVT(that *StoredPosition) bool {
 			}
 		}
 	}
+	if this.Epoch != that.Epoch {
+		return false
+	}
 	if equal, ok := interface{}(this.BulkLoad).(interface{ EqualVT(*pb.BulkLoad) bool }); ok {
 		if !equal.EqualVT(that.BulkLoad) {
 			return false
@@ -2015,6 +2026,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if !this.Digest.EqualVT(that.Digest) {
+		return false
+	}
+	if p, q := this.FreeBytes, that.FreeBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2523,9 +2537,6 @@ func (this *StreamRequest) EqualVT(that *StreamRequest) bool {
 		}
 	}
 	if this.Interval != that.Interval {
-		return false
-	}
-	if this.IsJoined != that.IsJoined {
 		return false
 	}
 	if this.AcceptsShards != that.AcceptsShards {
@@ -3188,6 +3199,11 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SpreadLoadNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpreadLoadNumber))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.UsesDigests {
 		i--
@@ -4009,6 +4025,11 @@ func (m *StoredPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Extents) > 0 {
 		for iNdEx := len(m.Extents) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Extents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4073,6 +4094,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FreeBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FreeBytes))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Digest != nil {
 		size, err := m.Digest.MarshalToSizedBufferVT(dAtA[:i])
@@ -5414,16 +5442,6 @@ func (m *StreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.IsJoined {
-		i--
-		if m.IsJoined {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.Interval != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Interval))
 		i--
@@ -6101,6 +6119,9 @@ func (m *Topology) SizeVT() (n int) {
 	if m.UsesDigests {
 		n += 2
 	}
+	if m.SpreadLoadNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpreadLoadNumber))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6392,6 +6413,9 @@ func (m *StoredPosition) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
 	if m.BulkLoad != nil {
 		if size, ok := interface{}(m.BulkLoad).(interface {
 			SizeVT() int
@@ -6593,6 +6617,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.Digest != nil {
 		l = m.Digest.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FreeBytes != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.FreeBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6950,9 +6977,6 @@ func (m *StreamRequest) SizeVT() (n int) {
 	}
 	if m.Interval != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Interval))
-	}
-	if m.IsJoined {
-		n += 2
 	}
 	if m.AcceptsShards {
 		n += 2
@@ -8250,6 +8274,25 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UsesDigests = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpreadLoadNumber", wireType)
+			}
+			m.SpreadLoadNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpreadLoadNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10016,6 +10059,25 @@ func (m *StoredPosition) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BulkLoad", wireType)
@@ -11317,6 +11379,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreeBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FreeBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13315,26 +13397,6 @@ func (m *StreamRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsJoined", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsJoined = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsShards", wireType)
@@ -15576,6 +15638,25 @@ func (m *Topology) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UsesDigests = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpreadLoadNumber", wireType)
+			}
+			m.SpreadLoadNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpreadLoadNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17352,6 +17433,25 @@ func (m *StoredPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BulkLoad", wireType)
@@ -18681,6 +18781,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreeBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FreeBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20666,26 +20786,6 @@ func (m *StreamRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsJoined", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsJoined = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsShards", wireType)

@@ -310,7 +310,7 @@ func (x *PinnedCell) GetByteCount() int64 {
 	return 0
 }
 
-// PinnedPageRequest asks for the first page of a range of a pin.
+// PinnedPageRequest asks for the pages of a range of a pin, each of which is one reply.
 type PinnedPageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -485,6 +485,230 @@ func (x *PinnedPage) GetMaxExpireTime() int64 {
 	return 0
 }
 
+// SharedSnapshot lets another process read rows from the snapshot of a copy while its owner renews the pins.
+type SharedSnapshot struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	ClusterId     string                   `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Id            uint64                   `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint64                   `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Holders       []*SharedSnapshot_Holder `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedSnapshot) Reset() {
+	*x = SharedSnapshot{}
+	mi := &file_seqkv_cluster_v1_copy_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedSnapshot) ProtoMessage() {}
+
+func (x *SharedSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_copy_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedSnapshot.ProtoReflect.Descriptor instead.
+func (*SharedSnapshot) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_copy_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SharedSnapshot) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *SharedSnapshot) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SharedSnapshot) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SharedSnapshot) GetHolders() []*SharedSnapshot_Holder {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+// SlicePart asks a store of a standby to stage its share of one slice of the copy. It is answered with an empty reply.
+type SlicePart struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot *SharedSnapshot        `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The cells of the whole slice, and the exclusive end of the last one.
+	Cells      []*PinnedCell `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
+	End        []byte        `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	PartIndex  uint32        `protobuf:"varint,4,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+	PartCount  uint32        `protobuf:"varint,5,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	LoadNumber uint64        `protobuf:"varint,6,opt,name=load_number,json=loadNumber,proto3" json:"load_number,omitempty"`
+	// Stores of the standby.
+	Addresses     []string `protobuf:"bytes,7,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlicePart) Reset() {
+	*x = SlicePart{}
+	mi := &file_seqkv_cluster_v1_copy_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlicePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlicePart) ProtoMessage() {}
+
+func (x *SlicePart) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_copy_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlicePart.ProtoReflect.Descriptor instead.
+func (*SlicePart) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_copy_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SlicePart) GetSnapshot() *SharedSnapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *SlicePart) GetCells() []*PinnedCell {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *SlicePart) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *SlicePart) GetPartIndex() uint32 {
+	if x != nil {
+		return x.PartIndex
+	}
+	return 0
+}
+
+func (x *SlicePart) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *SlicePart) GetLoadNumber() uint64 {
+	if x != nil {
+		return x.LoadNumber
+	}
+	return 0
+}
+
+func (x *SlicePart) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+type SharedSnapshot_Holder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Rows          []*KeyRange            `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedSnapshot_Holder) Reset() {
+	*x = SharedSnapshot_Holder{}
+	mi := &file_seqkv_cluster_v1_copy_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedSnapshot_Holder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedSnapshot_Holder) ProtoMessage() {}
+
+func (x *SharedSnapshot_Holder) ProtoReflect() protoreflect.Message {
+	mi := &file_seqkv_cluster_v1_copy_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedSnapshot_Holder.ProtoReflect.Descriptor instead.
+func (*SharedSnapshot_Holder) Descriptor() ([]byte, []int) {
+	return file_seqkv_cluster_v1_copy_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *SharedSnapshot_Holder) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SharedSnapshot_Holder) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *SharedSnapshot_Holder) GetRows() []*KeyRange {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 var File_seqkv_cluster_v1_copy_proto protoreflect.FileDescriptor
 
 const file_seqkv_cluster_v1_copy_proto_rawDesc = "" +
@@ -533,7 +757,28 @@ const file_seqkv_cluster_v1_copy_proto_rawDesc = "" +
 	"\routcome_count\x18\a \x01(\x03R\foutcomeCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\b \x01(\x03R\tbyteCount\x12&\n" +
-	"\x0fmax_expire_time\x18\t \x01(\x03R\rmaxExpireTimeB9Z7github.com/seqkv/seqkv/internal/store/bundled/clusterpbb\x06proto3"
+	"\x0fmax_expire_time\x18\t \x01(\x03R\rmaxExpireTime\"\x84\x02\n" +
+	"\x0eSharedSnapshot\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12A\n" +
+	"\aholders\x18\x04 \x03(\v2'.seqkv.cluster.v1.SharedSnapshot.HolderR\aholders\x1af\n" +
+	"\x06Holder\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12.\n" +
+	"\x04rows\x18\x03 \x03(\v2\x1a.seqkv.cluster.v1.KeyRangeR\x04rows\"\x8c\x02\n" +
+	"\tSlicePart\x12<\n" +
+	"\bsnapshot\x18\x01 \x01(\v2 .seqkv.cluster.v1.SharedSnapshotR\bsnapshot\x122\n" +
+	"\x05cells\x18\x02 \x03(\v2\x1c.seqkv.cluster.v1.PinnedCellR\x05cells\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1d\n" +
+	"\n" +
+	"part_index\x18\x04 \x01(\rR\tpartIndex\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x05 \x01(\rR\tpartCount\x12\x1f\n" +
+	"\vload_number\x18\x06 \x01(\x04R\n" +
+	"loadNumber\x12\x1c\n" +
+	"\taddresses\x18\a \x03(\tR\taddressesB9Z7github.com/seqkv/seqkv/internal/store/bundled/clusterpbb\x06proto3"
 
 var (
 	file_seqkv_cluster_v1_copy_proto_rawDescOnce sync.Once
@@ -548,28 +793,35 @@ func file_seqkv_cluster_v1_copy_proto_rawDescGZIP() []byte {
 }
 
 var file_seqkv_cluster_v1_copy_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_seqkv_cluster_v1_copy_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_seqkv_cluster_v1_copy_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_seqkv_cluster_v1_copy_proto_goTypes = []any{
-	(PinRequest_Kind)(0),      // 0: seqkv.cluster.v1.PinRequest.Kind
-	(*PinRequest)(nil),        // 1: seqkv.cluster.v1.PinRequest
-	(*PinReport)(nil),         // 2: seqkv.cluster.v1.PinReport
-	(*PinnedCell)(nil),        // 3: seqkv.cluster.v1.PinnedCell
-	(*PinnedPageRequest)(nil), // 4: seqkv.cluster.v1.PinnedPageRequest
-	(*PinnedPage)(nil),        // 5: seqkv.cluster.v1.PinnedPage
-	(*KeyRange)(nil),          // 6: seqkv.cluster.v1.KeyRange
+	(PinRequest_Kind)(0),          // 0: seqkv.cluster.v1.PinRequest.Kind
+	(*PinRequest)(nil),            // 1: seqkv.cluster.v1.PinRequest
+	(*PinReport)(nil),             // 2: seqkv.cluster.v1.PinReport
+	(*PinnedCell)(nil),            // 3: seqkv.cluster.v1.PinnedCell
+	(*PinnedPageRequest)(nil),     // 4: seqkv.cluster.v1.PinnedPageRequest
+	(*PinnedPage)(nil),            // 5: seqkv.cluster.v1.PinnedPage
+	(*SharedSnapshot)(nil),        // 6: seqkv.cluster.v1.SharedSnapshot
+	(*SlicePart)(nil),             // 7: seqkv.cluster.v1.SlicePart
+	(*SharedSnapshot_Holder)(nil), // 8: seqkv.cluster.v1.SharedSnapshot.Holder
+	(*KeyRange)(nil),              // 9: seqkv.cluster.v1.KeyRange
 }
 var file_seqkv_cluster_v1_copy_proto_depIdxs = []int32{
-	0, // 0: seqkv.cluster.v1.PinRequest.kind:type_name -> seqkv.cluster.v1.PinRequest.Kind
-	6, // 1: seqkv.cluster.v1.PinReport.rows:type_name -> seqkv.cluster.v1.KeyRange
-	6, // 2: seqkv.cluster.v1.PinReport.slots:type_name -> seqkv.cluster.v1.KeyRange
-	3, // 3: seqkv.cluster.v1.PinReport.cells:type_name -> seqkv.cluster.v1.PinnedCell
-	6, // 4: seqkv.cluster.v1.PinnedPageRequest.range:type_name -> seqkv.cluster.v1.KeyRange
-	6, // 5: seqkv.cluster.v1.PinnedPageRequest.slots:type_name -> seqkv.cluster.v1.KeyRange
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0,  // 0: seqkv.cluster.v1.PinRequest.kind:type_name -> seqkv.cluster.v1.PinRequest.Kind
+	9,  // 1: seqkv.cluster.v1.PinReport.rows:type_name -> seqkv.cluster.v1.KeyRange
+	9,  // 2: seqkv.cluster.v1.PinReport.slots:type_name -> seqkv.cluster.v1.KeyRange
+	3,  // 3: seqkv.cluster.v1.PinReport.cells:type_name -> seqkv.cluster.v1.PinnedCell
+	9,  // 4: seqkv.cluster.v1.PinnedPageRequest.range:type_name -> seqkv.cluster.v1.KeyRange
+	9,  // 5: seqkv.cluster.v1.PinnedPageRequest.slots:type_name -> seqkv.cluster.v1.KeyRange
+	8,  // 6: seqkv.cluster.v1.SharedSnapshot.holders:type_name -> seqkv.cluster.v1.SharedSnapshot.Holder
+	6,  // 7: seqkv.cluster.v1.SlicePart.snapshot:type_name -> seqkv.cluster.v1.SharedSnapshot
+	3,  // 8: seqkv.cluster.v1.SlicePart.cells:type_name -> seqkv.cluster.v1.PinnedCell
+	9,  // 9: seqkv.cluster.v1.SharedSnapshot.Holder.rows:type_name -> seqkv.cluster.v1.KeyRange
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_seqkv_cluster_v1_copy_proto_init() }
@@ -584,7 +836,7 @@ func file_seqkv_cluster_v1_copy_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_seqkv_cluster_v1_copy_proto_rawDesc), len(file_seqkv_cluster_v1_copy_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

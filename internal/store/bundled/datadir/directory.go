@@ -105,6 +105,14 @@ func (d *Directory) IsFull() bool { return d.GetFreeBytes() < d.GetReserveBytes(
 // IsExhausted reports whether the disk is too full even for deletes. It does no I/O.
 func (d *Directory) IsExhausted() bool { return d.GetFreeBytes() < exhaustedBytes }
 
+// FindFreeBytes is GetFreeBytes for a report. It returns nil if the file system does not tell.
+func (d *Directory) FindFreeBytes() *uint64 {
+	if freeBytes := d.GetFreeBytes(); freeBytes < unknownFreeBytes {
+		return new(uint64(max(freeBytes, 0)))
+	}
+	return nil
+}
+
 // GetFreeBytes returns the free space at the last measurement. It does no I/O.
 func (d *Directory) GetFreeBytes() int64 { return d.freeBytes.Load() }
 

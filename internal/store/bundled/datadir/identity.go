@@ -18,7 +18,7 @@ const (
 	IdentityFormat2 = 2
 	// IdentityFormat3 is refused by the releases without cluster version 6.
 	IdentityFormat3 = 3
-	// rollbackFileName has the content of an identity file of IdentityFormat2 in format 1. See docs/upgrades.md.
+	// rollbackFileName has the content of an identity file of IdentityFormat2 in format 1. See CHANGELOG.md.
 	rollbackFileName = "identity-format-1"
 )
 

@@ -29,7 +29,7 @@ func (d *Directory) FindLeftover(partitions []uint32) (string, error) {
 			if index := slices.IndexFunc(files, isQuarantinedFile); index >= 0 {
 				return d.FS.PathJoin(path, files[index]), nil
 			}
-		} else if strings.HasPrefix(name, QuarantinePrefix) || logNamePattern.MatchString(name) {
+		} else if strings.HasPrefix(name, QuarantinePrefix) || strings.HasPrefix(name, fallbackPrefix) || logNamePattern.MatchString(name) {
 			return path, nil
 		}
 	}

@@ -27,10 +27,12 @@ func (d *Directory) findQuarantinePath() (string, error) {
 }
 
 // QuarantineStorage renames the storage directory to an unused name.
-func (d *Directory) QuarantineStorage() error {
+func (d *Directory) QuarantineStorage() error { return d.quarantinePath(d.GetStoragePath()) }
+
+func (d *Directory) quarantinePath(path string) error {
 	target, err := d.findQuarantinePath()
 	if err == nil {
-		err = d.FS.Rename(d.GetStoragePath(), target)
+		err = d.FS.Rename(path, target)
 	}
 	if err != nil {
 		return err

@@ -133,7 +133,7 @@ func differsBy(first, second int64, tolerance time.Duration) bool {
 func clearMeasurements(report *clusterpb.Report) *clusterpb.Report {
 	const penaltyStep = health.MaxPenalty / 10
 	report.SendTime, report.Lag, report.Latency, report.Delay, report.MedianDelay, report.CpuDelay = 0, 0, 0, 0, 0, 0
-	report.StoredBytes, report.Load, report.EnqueuedBytes, report.ClientVersion = 0, 0, 0, 0
+	report.StoredBytes, report.Load, report.EnqueuedBytes, report.ClientVersion, report.FreeBytes = 0, 0, 0, 0, nil
 	report.AppliedSequence, report.ReadLatency = min(report.AppliedSequence, 1), min(report.ReadLatency, 1)
 	report.MissDelay, report.TableReadLatency = min(report.MissDelay, 1), min(report.TableReadLatency, 1)
 	report.Penalty, report.CpuShare, report.SustainedCpuShare = report.Penalty/penaltyStep, 0, 0

@@ -88,7 +88,7 @@ func (t *Tracker) describeProblem(report *clusterpb.Report, layout *clusterpb.To
 	}
 	switch {
 	case len(report.Loss.GetRows()) > 0:
-		return fmt.Sprintf("storage lost %d key ranges to disk damage, and imports them from its peers",
+		return fmt.Sprintf("storage lost %d key ranges to disk damage or missed them in a bulk load, and imports them from its peers",
 			len(report.Loss.Rows))
 	case report.Loss != nil:
 		return "storage lost outcomes to disk damage, and imports them from its peers"

@@ -31,6 +31,8 @@ type linkPlan struct {
 	layout    *clusterpb.Topology
 	startTime time.Time
 	processes map[string]*clusterpb.Process
+	// ranks has the index of each process in layout.
+	ranks map[string]int
 	// partitionHolders and shardHolders are sets of names.
 	partitionHolders, shardHolders map[string]bool
 	// direct has the neighbors and this process, and forwarded the others.
@@ -68,9 +70,10 @@ func (t *Tracker) getPlan(layout *clusterpb.Topology) *linkPlan {
 	}
 	storeNames, addresses := make(map[string]string), slices.Clone(t.config.Seeds)
 	shardProcessCount := 0
+	plan.ranks = make(map[string]int, len(layout.GetProcesses()))
 	for rank, process := range layout.GetProcesses() {
 		plan.processes[process.Name], storeNames[process.Address] = process, process.Name
-		if process.Name == t.name {
+		if plan.ranks[process.Name] = rank; process.Name == t.name {
 			plan.rank = rank
 		} else if process.IsStorageOnly == plan.isStorageOnly &&
 			(len(plan.comparable) < maxComparedStores || !layout.UsesDigests) {

@@ -114,3 +114,8 @@ func (p *Peer) IsSuspect(now time.Time) bool {
 	until := p.suspectUntil.Load()
 	return until != nil && now.Before(*until)
 }
+
+// IsSilent reports whether p, which may be nil, is connected but has stopped answering, as a paused process has.
+func (p *Peer) IsSilent() bool {
+	return p.GetLink(LinkControl) != nil && (!p.isLive() || p.IsSuspect(time.Now()))
+}

@@ -18,6 +18,9 @@ import (
 const (
 	// PacedReportInterval replaces timing.HeartbeatInterval for the reports from and to a store that is storage only.
 	PacedReportInterval = timing.MaintenanceInterval
+	// Such a store gets the changes of a digest that do not affect routing once per digestIntervalPerStore for each store.
+	// Under load most reports change, so the bytes would otherwise grow with the square of their number.
+	digestIntervalPerStore = 4 * time.Millisecond
 	// maxReportBacklogBytes is the unsent data at which reports to a subscriber are skipped.
 	maxReportBacklogBytes = 64 << 10
 	// topologyRepeatDelay is the age from which every neighbor sends a topology to a store that lacks it.
@@ -61,6 +64,8 @@ type subscriber struct {
 	lastSendTime, offset           time.Duration
 	hasReport                      bool
 	topologyVersion, digestVersion uint64
+	// digestTime is when it was sent digestVersion.
+	digestTime time.Time
 }
 
 // subscriberSet is the connections that receive this process's reports.
@@ -133,8 +138,11 @@ func (t *Tracker) PublishReport(now time.Time, report *clusterpb.Report, layout 
 			reportBytes = len(body)
 		}
 		body, s.lastSendTime, s.hasReport = body[:reportBytes], sendTime, true
-		if plan.forwardsReports {
-			body, s.digestVersion = t.digest.appendChanges(body, s.digestVersion), t.digest.version
+		if plan.forwardsReports && isPaced && s.digestVersion >= max(t.digest.urgentVersion, t.digest.removalVersion, 1) &&
+			now.Sub(s.digestTime) < time.Duration(len(plan.processes))*digestIntervalPerStore {
+			body = t.digest.appendChanges(body, t.digest.version)
+		} else if plan.forwardsReports {
+			body, s.digestVersion, s.digestTime = t.digest.appendChanges(body, s.digestVersion), t.digest.version, now
 		} else {
 			s.digestVersion = 0
 		}

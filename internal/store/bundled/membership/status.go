@@ -26,7 +26,7 @@ func (v *View) DescribeMember(name, address string) *pb.Member {
 		report = v.Local
 	}
 	if report != nil {
-		member.Health, member.Sequence = report.Health, report.AppliedSequence
+		member.Health, member.Sequence, member.FreeBytes = report.Health, report.AppliedSequence, report.FreeBytes
 		member.Build, member.MaxVersion = report.Build, report.MaxVersion
 		// Until a restarted peer has reported, report is that of its previous process, which may have had another binary.
 		if link := v.Peers[name].GetLink(LinkControl); link != nil {

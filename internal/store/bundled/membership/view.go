@@ -185,7 +185,7 @@ func (v *View) FindSources(partition uint32, excludedNames ...string) []*Peer {
 	for _, name := range topology.GetHolders(v.Topology.Partitions[partition].Placement) {
 		switch p, replica := v.Peers[name], topology.FindReplicaReport(v.Reports[name], partition); {
 		case p.GetLink(LinkControl) == nil || replica == nil || slices.Contains(excludedNames, name):
-		case replica.IsCurrent:
+		case replica.IsCurrent && !v.isDeposed(replica):
 			sources = append(sources, p)
 		default:
 			others = append(others, p)
@@ -199,6 +199,12 @@ func (v *View) FindSources(partition uint32, excludedNames ...string) []*Peer {
 		return IsSlow(v.Reports[source.GetName()]) || v.IsLagging(partition, source.GetName())
 	})
 	return sources
+}
+
+// isDeposed reports whether replica claims a leadership that has ended. Its process is probably paused or cut off,
+// although it is still live.
+func (v *View) isDeposed(replica *clusterpb.ReplicaReport) bool {
+	return replica.Role == string(consensus.RoleLeader) && replica.Term < v.GetLeader(replica.Partition).term
 }
 
 // MoveToEnd moves the peers that satisfy isAvoided behind the others, and otherwise keeps their order.
@@ -220,16 +226,21 @@ func MoveToEnd[T any](peers []T, isAvoided func(T) bool) {
 // messages share more packets. Without a copy in the group, its processes start at different ones.
 func RotateToReadGroup[T any](v *View, processes []T, getName func(T) string) []T {
 	first := slices.IndexFunc(processes, func(process T) bool {
-		name := getName(process)
-		rank := slices.IndexFunc(v.Topology.Processes, func(other *clusterpb.Process) bool {
-			return other.Name == name
-		})
+		rank := v.findRank(getName(process))
 		return rank >= 0 && topology.GetReadGroup(v.Topology, rank) == topology.GetReadGroup(v.Topology, v.Rank)
 	})
 	if first < 0 {
 		first = v.Rank / int(v.Topology.ReplicaCount) % max(len(processes), 1)
 	}
 	return slices.Concat(processes[first:], processes[:first])
+}
+
+// findRank returns the index of the process with name in the topology, or -1.
+func (v *View) findRank(name string) int {
+	if v.plan.getProcess(name) != nil {
+		return v.plan.ranks[name]
+	}
+	return slices.IndexFunc(v.Topology.Processes, func(process *clusterpb.Process) bool { return process.Name == name })
 }
 
 // FindCopies returns the reports of those of names that are live and have a copy of extent.

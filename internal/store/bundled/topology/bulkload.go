@@ -48,14 +48,18 @@ func (s ExtentSet) GetRanges() txn.RangeSet {
 
 // PlanSpread divides the range of request, which has no rows, into shards of at least minShardBytes, and gives each
 // available process about as many of them. It changes nothing if placement is manual, if every process has every
-// shard, or if the range has been divided so already.
+// shard, or if the range has been divided for the load with loadNumber already: each loader asks, and another set of
+// available processes would give other bounds.
 func PlanSpread(
-	topology *clusterpb.Topology, request *clusterpb.SpreadRequest, minShardBytes int64, isAvailable func(string) bool,
+	topology *clusterpb.Topology, loadNumber uint64, request *clusterpb.SpreadRequest, minShardBytes int64,
+	isAvailable func(string) bool,
 ) error {
 	keyRange := DecodeRange(request.Range)
 	isInvalid := func(key []byte) bool { return len(key) == 0 || len(key) > txn.MaxKeyBytes || !keyRange.Contains(key) }
 	if slices.ContainsFunc(request.SplitKeys, isInvalid) || !slices.IsSortedFunc(request.SplitKeys, bytes.Compare) {
 		return txn.ErrInvalidArgument.Withf("split keys are not ascending keys within the range of the load")
+	} else if topology.SpreadLoadNumber == loadNumber {
+		return nil
 	}
 	AssignReadGroups(topology)
 	processes := newSpreadRules(topology).interleaveGroups(slices.DeleteFunc(getShardProcesses(topology.Processes),
@@ -76,6 +80,7 @@ func PlanSpread(
 	if !splitEvenly(topology, slices.Concat([][]byte{keyRange.Start}, splitKeys, [][]byte{keyRange.End})) {
 		return nil
 	}
+	topology.SpreadLoadNumber = loadNumber
 	// Earlier bounds cut the equal shares into unequal shards, so it is the shares that are placed.
 	shares := make([]*clusterpb.Placement, shardCount)
 	for index := range shares {
@@ -151,11 +156,26 @@ func splitEvenly(topology *clusterpb.Topology, keys [][]byte) bool {
 // of load that their replacements lack. A copy reports that lack only once it has applied the activation.
 func KeepStagedCopies(next, earlier *clusterpb.Topology, load *pb.BulkLoad, reports map[string]*clusterpb.Report) {
 	isStaging := store.IsBulkLoadOpen(load) && max(load.Phase, load.RequestedPhase) >= pb.BulkLoad_PHASE_STAGING
-	isBehind := func(name string) bool { return reports[name].GetAppliedSequence() < load.GetActivationSequence() }
+	keepLeavingCopies(next, earlier, reports, load.GetActivationSequence(), func(keyRange txn.Range) bool {
+		return isStaging && keyRange.Overlaps(store.GetBulkRange(load))
+	})
+}
+
+// KeepFallbackCopies is KeepStagedCopies for the fallback of a standby, which a new copy does not get either.
+func KeepFallbackCopies(next, earlier *clusterpb.Topology, replication *pb.Replication, reports map[string]*clusterpb.Report) {
+	keepLeavingCopies(next, earlier, reports, replication.GetPromotion().GetReturnSequence(),
+		func(txn.Range) bool { return replication.GetFallback() != nil })
+}
+
+// keepLeavingCopies restores the leaving copies of each shard that isHeld selects, or that has a member before minSequence.
+func keepLeavingCopies(
+	next, earlier *clusterpb.Topology, reports map[string]*clusterpb.Report, minSequence uint64, isHeld func(txn.Range) bool,
+) {
+	isBehind := func(name string) bool { return reports[name].GetAppliedSequence() < minSequence }
 	for index, shard := range next.Shards {
 		leaving := earlier.Shards[index].Placement.Leaving
 		if len(leaving) > len(shard.Placement.Leaving) && (slices.ContainsFunc(shard.Placement.Members, isBehind) ||
-			(isStaging && GetRange(shard.Extent).Overlaps(store.GetBulkRange(load)))) {
+			isHeld(GetRange(shard.Extent))) {
 			shard.Placement.Leaving = slices.Clone(leaving)
 			for position, process := range earlier.Processes {
 				if slices.Contains(leaving, process.Name) && FindProcess(next, process.Name) == nil {

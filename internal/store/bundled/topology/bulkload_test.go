@@ -31,7 +31,7 @@ func TestSpreadGivesEachProcessAnEqualShare(t *testing.T) {
 		layout, err := topology.PlanCluster("id", processes, &clusterpb.InitRequest{HasDedicatedLog: true})
 		require.NoError(t, err)
 		earlierMembers, request := layout.Shards[0].Placement.Members, newSpreadRequest(2<<40)
-		require.NoError(t, topology.PlanSpread(layout, request, 32<<20, topologytest.IsAlwaysLive))
+		require.NoError(t, topology.PlanSpread(layout, 1, request, 32<<20, topologytest.IsAlwaysLive))
 		require.NoError(t, topology.Validate(layout))
 		copyCounts := make(map[string]int)
 		for _, shard := range layout.Shards[1 : len(layout.Shards)-1] {
@@ -43,7 +43,11 @@ func TestSpreadGivesEachProcessAnEqualShare(t *testing.T) {
 		}
 		require.Equal(t, slices.Repeat([]int{15}, 198), slices.Collect(maps.Values(copyCounts)), "%d zones", zoneCount)
 		repeated := layout.CloneVT()
-		require.NoError(t, topology.PlanSpread(repeated, request, 32<<20, topologytest.IsAlwaysLive))
+		require.NoError(t, topology.PlanSpread(repeated, 2, request, 32<<20, topologytest.IsAlwaysLive))
+		require.True(t, layout.EqualVT(repeated))
+		// The placement itself can make a process late, while further loaders ask.
+		isAvailable := func(name string) bool { return name != earlierMembers[0] }
+		require.NoError(t, topology.PlanSpread(repeated, 1, request, 32<<20, isAvailable))
 		require.True(t, layout.EqualVT(repeated))
 	}
 }
@@ -51,7 +55,7 @@ func TestSpreadGivesEachProcessAnEqualShare(t *testing.T) {
 func TestSpreadGivesEachUnequalReadGroupOneCopy(t *testing.T) {
 	layout, err := topology.PlanCluster("id", topologytest.NewProcesses(0, 200), &clusterpb.InitRequest{})
 	require.NoError(t, err)
-	require.NoError(t, topology.PlanSpread(layout, newSpreadRequest(2<<40), 32<<20, topologytest.IsAlwaysLive))
+	require.NoError(t, topology.PlanSpread(layout, 1, newSpreadRequest(2<<40), 32<<20, topologytest.IsAlwaysLive))
 	copyCounts := make(map[string]int)
 	for _, shard := range layout.Shards[1 : len(layout.Shards)-1] {
 		groups := make(map[int]bool)
@@ -74,7 +78,7 @@ func TestSpreadIsEvenBesideSplitKeys(t *testing.T) {
 	layout, err := topology.PlanCluster("id", topologytest.NewProcesses(0, 203), request)
 	require.NoError(t, err)
 	spread := newSpreadRequest(2 << 40)
-	require.NoError(t, topology.PlanSpread(layout, spread, 32<<20, topologytest.IsAlwaysLive))
+	require.NoError(t, topology.PlanSpread(layout, 1, spread, 32<<20, topologytest.IsAlwaysLive))
 	require.NoError(t, topology.Validate(layout))
 	cellCounts, index := make(map[string]int), 0
 	for _, key := range spread.SplitKeys {
@@ -110,4 +114,21 @@ func TestLeavingCopiesStayUntilTheMembersHaveAppliedTheActivation(t *testing.T) 
 	require.False(t, isSettled(newLoad(pb.BulkLoad_PHASE_ACTIVE, 91), 90))
 	require.True(t, isSettled(newLoad(pb.BulkLoad_PHASE_ACTIVE, 91), 91))
 	require.True(t, isSettled(newLoad(pb.BulkLoad_PHASE_ABANDONED, 0), 90))
+}
+
+func TestLeavingCopiesStayUntilTheMembersHaveLeftTheirFallback(t *testing.T) {
+	layout := topologytest.NewMovingTopology(t)
+	isSettled := func(replication *pb.Replication) bool {
+		next, reports := layout.CloneVT(), topologytest.NewReports(layout, 90, 90, 90, 90)
+		for _, report := range reports {
+			report.AppliedSequence = 90
+		}
+		topology.PlanProgress(next, reports, reports, 0)
+		topology.KeepFallbackCopies(next, layout, replication, reports)
+		return len(next.Shards[0].Placement.Leaving) == 0
+	}
+	require.True(t, isSettled(nil))
+	require.False(t, isSettled(&pb.Replication{Fallback: &pb.Fallback{Sequence: 5}}))
+	require.False(t, isSettled(&pb.Replication{Promotion: &pb.Promotion{ReturnSequence: 91}}))
+	require.True(t, isSettled(&pb.Replication{Promotion: &pb.Promotion{ReturnSequence: 90}}))
 }

@@ -13,6 +13,8 @@ type measuredShard struct {
 	// weight is that of one copy, and outcomeBytes a part of it.
 	weight       weight
 	outcomeBytes float64
+	// writeLoad is the part of the load that is writes.
+	writeLoad float64
 	// growthBytes is the bytes that are appended per second, and overwrittenBytes those that are written otherwise.
 	growthBytes, overwrittenBytes float64
 	isAppending                   bool
@@ -103,7 +105,7 @@ func (m *measuredShard) combineCopies(copies []*clusterpb.ShardUsage, replicaCou
 			m.loadSplitKey = usage.LoadSplitKey
 		}
 	}
-	m.weight[dimensionLoad] = writeLoad + readLoad/replicaCount
+	m.weight[dimensionLoad], m.writeLoad = writeLoad+readLoad/replicaCount, writeLoad
 	if writtenBytes := writeLoad * BytesPerKey / 2; m.isAppending {
 		m.growthBytes, m.weight[dimensionBytes] = writtenBytes, m.outcomeBytes+meanRowBytes
 	} else {

@@ -65,6 +65,9 @@ type model struct {
 	// copyRates has the processes that do not import at modelCopyRate.
 	copyRates map[string]float64
 
+	// samplesAllShards gives every shard the samples for a split key, also one with the mean load.
+	samplesAllShards bool
+
 	movedBytes  float64
 	changeCount int
 }
@@ -206,7 +209,8 @@ func (m *model) measureLoad(extent *clusterpb.Extent) (usage *clusterpb.ShardUsa
 		}
 		for _, part := range parts {
 			sampleCount := 1
-			if load > totalLoad/float64(len(m.layout.Shards))*1.5 || len(m.layout.Shards) < 100 || window[0].isWrite {
+			if m.samplesAllShards || load > totalLoad/float64(len(m.layout.Shards))*1.5 || len(m.layout.Shards) < 100 ||
+				window[0].isWrite {
 				sampleCount += int(modelWindowSamples * part.load / load)
 			}
 			for range sampleCount {

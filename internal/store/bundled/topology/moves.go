@@ -54,6 +54,8 @@ type processState struct {
 	shards []*measuredShard
 	// outlierRounds is the number of rounds for which each share has been outside the tolerance.
 	outlierRounds [dimensionCount]int
+	// unevenLoadRounds is the number of rounds for which the load has been outside splitTolerance.
+	unevenLoadRounds int
 	// The remaining fields describe the moves in progress.
 	incomingCount                int
 	incomingBytes, outgoingBytes float64
@@ -71,6 +73,10 @@ type round struct {
 	splitWeight weight
 	// isUneven has the dimensions in which a process is outside splitTolerance.
 	isUneven [dimensionCount]bool
+	// hotShardLoad is hotShardShare of the mean process's peak load.
+	hotShardLoad float64
+	// underloadRounds is the highest unevenLoadRounds of the processes below the mean load.
+	underloadRounds int
 	// isInUse reports that the cluster has more bytes or load than one smallest shard.
 	isInUse bool
 	// growthBytes is appended per second. growth is the part of the bytes that movable shards gain in growthRounds.
@@ -94,7 +100,9 @@ func (p *Planner) newRound(
 		isBalancing: slices.ContainsFunc(topology.Processes, (*clusterpb.Process).GetIsBalancing),
 	}
 	var total, mean weight
+	var writeLoad float64
 	for _, shard := range shards {
+		writeLoad += shard.writeLoad
 		total, r.growthBytes = total.add(shard.weight, 1), r.growthBytes+shard.growthBytes
 	}
 	for _, shard := range shards {
@@ -102,10 +110,7 @@ func (p *Planner) newRound(
 			r.growth += shard.growthBytes * growthRounds / max(total[dimensionBytes], p.minShardBytes)
 		}
 	}
-	if load := total[dimensionLoad]; load > 2*p.lastLoad && load > p.minShardBytes/bytesPerLoad {
-		p.onsetEndRound = p.round + onsetRounds
-	}
-	p.lastLoad = total[dimensionLoad]
+	p.recordLoad(total[dimensionLoad], writeLoad)
 	for _, process := range getShardProcesses(topology.Processes) {
 		// A process with a full disk takes no copies, but may give some away.
 		if isAvailable(process.Name) || slices.ContainsFunc(shards, func(shard *measuredShard) bool {
@@ -135,7 +140,7 @@ func (p *Planner) newRound(
 	for _, shard := range shards {
 		r.garbageShare += shard.overwrittenBytes * garbageRounds / groupSize / mean[dimensionBytes]
 	}
-	p.splitBytes = r.splitWeight[dimensionBytes]
+	p.splitBytes, r.hotShardLoad = r.splitWeight[dimensionBytes], hotShardShare*p.peakLoad/groupSize
 	if groupSize <= 1 || !r.addShares(mean) {
 		return nil
 	}
@@ -145,22 +150,25 @@ func (p *Planner) newRound(
 		highest, lowest := slices.MaxFunc(r.processes, getShare), slices.MinFunc(r.processes, getShare)
 		high, low := highest.share[dimension], lowest.share[dimension]
 		r.isUneven[dimension] = isDifferenceSignificant(high, low, splitTolerance)
-		if dimension == dimensionLoad && !r.isUneven[dimension] {
-			p.evenLoadRound = p.round
-		}
-		if dimension == dimensionLoad && !isDifferenceSignificant(high, low, tolerance) {
-			p.unevenLoadRounds = 0
-		} else if dimension == dimensionLoad {
-			p.unevenLoadRounds++
-		}
 	}
 	return r
+}
+
+// recordLoad takes the totals of a round.
+func (p *Planner) recordLoad(load, writeLoad float64) {
+	minLoad := p.minShardBytes / bytesPerLoad
+	if load > max(2*p.lastLoad, minLoad) || writeLoad > max(2*p.lastWriteLoad, minLoad) {
+		p.onsetEndRound = p.round + onsetRounds
+	}
+	p.lastLoad, p.lastWriteLoad, p.peakLoad = load, writeLoad, max(load, p.peakLoad*(1-1.0/maxLoadSplitRounds))
 }
 
 func (r *round) countOutlierRounds() {
 	previous, tolerances := r.outlierRounds, weight{tolerance, tolerance, tolerance}
 	tolerances[dimensionBytes] = max(tolerance, min(r.garbageShare, maxGarbageShare)/2)
 	r.outlierRounds = make(map[string][dimensionCount]int, len(r.processes))
+	previousUneven := r.unevenLoadRounds
+	r.unevenLoadRounds = make(map[string]int, len(r.processes))
 	// The mean is below 1 in a cluster with few bytes or little load.
 	var mean weight
 	for _, process := range r.processes {
@@ -172,7 +180,13 @@ func (r *round) countOutlierRounds() {
 				process.outlierRounds[dimension] = previous[process.name][dimension] + 1
 			}
 		}
-		r.outlierRounds[process.name] = process.outlierRounds
+		if difference := process.share[dimensionLoad] - mean[dimensionLoad]; math.Abs(difference) > splitTolerance {
+			process.unevenLoadRounds = previousUneven[process.name] + 1
+			if difference < 0 {
+				r.underloadRounds = max(r.underloadRounds, process.unevenLoadRounds)
+			}
+		}
+		r.outlierRounds[process.name], r.unevenLoadRounds[process.name] = process.outlierRounds, process.unevenLoadRounds
 	}
 }
 
@@ -258,6 +272,11 @@ func (r *round) growsTooFast(shard *measuredShard) bool {
 	return shard.growthBytes > min(maxGrowthBytes, max(maxSoleGrowthBytes, r.growthBytes/2))
 }
 
+// getMoveRounds estimates the duration of a move of shard, at minShardBytes per round.
+func (r *round) getMoveRounds(shard *measuredShard) float64 {
+	return shard.weight[dimensionBytes] / r.minShardBytes
+}
+
 func (r *round) canSend(source *processState) bool { return source.outgoingBytes < 2*r.splitBytes }
 
 func (r *round) canReceive(target *processState) bool {
@@ -303,17 +322,17 @@ func (r *round) isNeeded(shard *measuredShard, source, target *processState, bre
 	isCheapTail := shard.isAppending && shard.weight[dimensionBytes] < max(r.splitBytes/4, r.minShardBytes)
 	for dimension, share := range shard.share {
 		high, low := source.share[dimension], target.share[dimension]
+		outlierRounds := max(source.outlierRounds[dimension], target.outlierRounds[dimension])
 		switch {
 		case shard.isAppending && !isCheapTail && len(shard.sizeSplitKey) > 0:
 			// It will soon be split.
 		case share < minDifference/4 || high-share < low+minDifference:
-		case !shard.isAppending && !r.isBalancing &&
-			max(source.outlierRounds[dimension], target.outlierRounds[dimension]) < minOutlierRounds[dimension]:
+		case !shard.isAppending && !r.isBalancing && outlierRounds < minOutlierRounds[dimension]:
 		case r.followsSplitKeys && (dimension != dimensionBytes || high-low < r.growth*unmeasuredRounds/growthRounds):
 		case dimension == dimensionBytes && (!isCheapTail || r.followsSplitKeys) &&
 			high-low < min(r.growth, maxPostponedDifference):
 		case dimension == dimensionBytes && high-low < min(r.garbageShare, maxGarbageShare):
-		case dimension == dimensionLoad && shard.weight[dimensionBytes] > float64(r.unevenLoadRounds)*r.minShardBytes:
+		case dimension == dimensionLoad && r.getMoveRounds(shard) > float64(outlierRounds):
 			// The load has not been uneven for as long as the move would take.
 		case breaksGroup && high > 1+groupTolerance && !r.hasSpareCapacity(source, dimension):
 			return true

@@ -41,7 +41,9 @@ func PlanCluster(
 	partitions := GetPartitionPlacements(topology)
 	general := newSpreadRules(topology).interleaveGroups(topology.Processes[logOnlyCount:])
 	spreadPlacements(partitions[:reservedCount], topology.Processes[:logOnlyCount], topology.ReplicaCount)
-	spreadPlacements(partitions[reservedCount:], general, topology.ReplicaCount)
+	// Partitions that open later take the first processes too, so an operator knows which machines need more CPU.
+	queueProcessCount := min(len(partitions[reservedCount:])*int(topology.ReplicaCount), len(general))
+	spreadPlacements(partitions[reservedCount:], general[:queueProcessCount], topology.ReplicaCount)
 	spreadPlacements(GetShardPlacements(topology), general, topology.ReplicaCount)
 	if hasZones(topology) {
 		isAvailable := func(string) bool { return true }

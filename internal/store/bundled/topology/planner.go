@@ -46,10 +46,13 @@ const (
 	earlySplitFactor, earlySplitRounds = 4, 10
 	lateSplitFactor, lateSplitRounds   = 1.25, 300
 	// The first samples of a new load make every shard look appended to, and the processes take them at different
-	// times. So nothing is split or moved for onsetRounds after the load has doubled.
+	// times. So nothing is split or moved for onsetRounds after the load, or that of the writes, has doubled.
 	onsetRounds = 3
-	// loadSplitRounds is the time for which the load must be uneven before it splits an old shard.
-	loadSplitRounds = 10
+	// Load splits an old shard once it has been uneven for as long as a move of the shard takes, within these limits.
+	minLoadSplitRounds, maxLoadSplitRounds = 10, 60
+	// A shard with hotShardShare of the mean process's peak load waits only for minLoadSplitRounds. The peak loses
+	// 1/maxLoadSplitRounds per round, so that the last readers of a job do not count as hot.
+	hotShardShare = 0.5
 	// maxPartitionMoves limits the copies of partitions that move at a time.
 	maxPartitionMoves = 4
 )
@@ -64,15 +67,14 @@ type Planner struct {
 	arrivals map[copyID]int
 	// smallSince has, by start key, the round since which a shard could be merged into the previous one.
 	smallSince map[string]int
-	// unevenLoadRounds is the number of rounds for which the load has been uneven.
-	unevenLoadRounds int
+	// unevenLoadRounds has processState.unevenLoadRounds of the last round.
+	unevenLoadRounds map[string]int
 	// outlierRounds has processState.outlierRounds of the last round.
 	outlierRounds map[string][dimensionCount]int
-	// lastLoad is the total of the last round, and onsetEndRound the end of the onsetRounds after its last doubling.
-	lastLoad      float64
+	// lastLoad and lastWriteLoad are the totals of the last round, and peakLoad is the decaying maximum of the former.
+	lastLoad, lastWriteLoad, peakLoad float64
+	// onsetEndRound is the end of the onsetRounds after the last doubling of a total.
 	onsetEndRound int
-	// evenLoadRound is the last round in which the load was within splitTolerance.
-	evenLoadRound int
 	// lastSplitRound is the last round with a split.
 	lastSplitRound int
 	// degradedRounds is the number of rounds for which some shard has lacked a copy.
@@ -229,7 +231,7 @@ func (r *round) findSplits(factor float64) (splits []plannedSplit) {
 		if isHeavy(dimensionBytes) {
 			candidates = append(candidates, shard.sizeSplitKey)
 		}
-		if isHeavy(dimensionLoad) && (shard.isAppending || r.isBalancing || r.round-r.evenLoadRound >= loadSplitRounds) {
+		if isHeavy(dimensionLoad) && (shard.isAppending || r.isBalancing || r.isLoadPersistent(shard)) {
 			candidates = append(candidates, shard.loadSplitKey)
 		}
 		// Any key divides the outcomes, even one that leaves all rows on one side.
@@ -246,6 +248,17 @@ func (r *round) findSplits(factor float64) (splits []plannedSplit) {
 		}
 	}
 	return splits
+}
+
+// isLoadPersistent reports whether one process has long had a load that moving a part of shard could even out: a member
+// above the mean, or any process below it. Rounds count per process, because noise always puts one of many outside.
+func (r *round) isLoadPersistent(shard *measuredShard) bool {
+	roundCount := r.underloadRounds
+	for _, name := range shard.Placement.Members {
+		roundCount = max(roundCount, r.byName[name].unevenLoadRounds)
+	}
+	return roundCount >= minLoadSplitRounds &&
+		(shard.weight[dimensionLoad] > r.hotShardLoad || float64(roundCount) >= min(r.getMoveRounds(shard), maxLoadSplitRounds))
 }
 
 // planMerges merges the neighbors that have long been small and have the same members. With mayMove, it moves the

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -16,9 +17,12 @@ const (
 	closeHeadroom = 1.25
 	// Once one log does not suffice, its stores' other work leaves a partition 1/sharedLoadFactor of partitionRate.
 	sharedLoadFactor = 1.5
+	// A single log whose records wait for saturationQueueing is saturated. Nodes then admit less than they are offered, so
+	// its rate may never reach partitionRate.
+	saturationQueueing = 25 * time.Millisecond
 )
 
-// QueueSizer keeps as few partitions open as the enqueued bytes need, because each one streams to every process. See
+// QueueSizer keeps as few partitions open as the enqueued bytes need, because they cost two hops and a sync. See
 // journal/partition-count.md.
 type QueueSizer struct {
 	// partitionRate is the bytes per second for which one partition suffices.
@@ -28,6 +32,11 @@ type QueueSizer struct {
 	lastRound     time.Time
 	// rates has the bytes per second of up to closeRounds rounds, ending with the latest.
 	rates []float64
+	// saturatedRoundCount rises in each round in which a single log is saturated, up to openRounds, and falls in the others.
+	saturatedRoundCount int
+	// singleLogRate replaces partitionRate as the limit of one log while the partitions that a saturation has opened are
+	// open. It is zero otherwise.
+	singleLogRate float64
 }
 
 // NewQueueSizer returns a QueueSizer that has measured nothing.
@@ -36,16 +45,33 @@ func NewQueueSizer(partitionRate int64) *QueueSizer {
 }
 
 // PlanRound measures the bytes since the previous round from reports, which are of the live processes, and opens or
-// closes partitions of topology.
+// closes partitions of topology. queueing is the time that this process, as a leader, has taken for a record beyond its
+// round trips.
 func (s *QueueSizer) PlanRound(
-	topology *clusterpb.Topology, reports map[string]*clusterpb.Report, now time.Time,
+	topology *clusterpb.Topology, reports map[string]*clusterpb.Report, queueing time.Duration, now time.Time,
 ) {
 	s.measureRate(reports, now)
+	openCount := CountOpenPartitions(topology)
+	switch {
+	case openCount > 1:
+		s.saturatedRoundCount = 0
+	case queueing < saturationQueueing:
+		s.saturatedRoundCount = max(s.saturatedRoundCount-1, 0)
+	default:
+		s.saturatedRoundCount = min(s.saturatedRoundCount+1, openRounds)
+	}
 	if !topology.HasDefaultPartitionCount || len(s.rates) < openRounds {
 		return
 	}
-	openCount := CountOpenPartitions(topology)
-	if count := s.getPartitionCount(topology, slices.Min(s.rates[len(s.rates)-openRounds:])); count > openCount {
+	recentRates := slices.Sorted(slices.Values(s.rates[len(s.rates)-openRounds:]))
+	openingRate := recentRates[0]
+	if s.saturatedRoundCount == openRounds {
+		// Admission makes the rate of a saturated log oscillate, so its lowest says little about the demand.
+		s.singleLogRate, openingRate = s.partitionRate/sharedLoadFactor, recentRates[openRounds/2]
+	} else if openCount == 1 {
+		s.singleLogRate = 0
+	}
+	if count := s.getPartitionCount(topology, openingRate); count > openCount {
 		openPartitions(topology, count, reports)
 	} else if count := s.getPartitionCount(topology, closeHeadroom*slices.Max(s.rates)); count < openCount &&
 		len(s.rates) == closeRounds {
@@ -73,7 +99,7 @@ func (s *QueueSizer) measureRate(reports map[string]*clusterpb.Report, now time.
 // every entry anyway, and at most one per process. A dedicated log takes entries only while it is the only one.
 func (s *QueueSizer) getPartitionCount(topology *clusterpb.Topology, rate float64) int {
 	count := min(int(math.Ceil(sharedLoadFactor*rate/s.partitionRate)), len(getShardProcesses(topology.Processes)))
-	if rate <= s.partitionRate || count <= 1 || !IsSharded(topology) {
+	if rate <= cmp.Or(s.singleLogRate, s.partitionRate) || count <= 1 || !IsSharded(topology) {
 		return 1
 	}
 	if slices.ContainsFunc(topology.Processes, (*clusterpb.Process).GetIsLogOnly) {

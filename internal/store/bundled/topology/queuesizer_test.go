@@ -17,11 +17,12 @@ const testPartitionRate = 1000
 
 // queueModel runs a QueueSizer in rounds of one second.
 type queueModel struct {
-	t       *testing.T
-	layout  *clusterpb.Topology
-	sizer   *topology.QueueSizer
-	reports map[string]*clusterpb.Report
-	now     time.Time
+	t        *testing.T
+	layout   *clusterpb.Topology
+	sizer    *topology.QueueSizer
+	reports  map[string]*clusterpb.Report
+	now      time.Time
+	queueing time.Duration
 }
 
 func newQueueModel(t *testing.T, processCount int, request *clusterpb.InitRequest) *queueModel {
@@ -44,7 +45,7 @@ func (m *queueModel) runRounds(roundCount int, rate uint64) int {
 		m.reports["s1"].EnqueuedBytes += rate / 2
 		m.reports["s2"].EnqueuedBytes += rate / 2
 		m.now = m.now.Add(time.Second)
-		m.sizer.PlanRound(m.layout, m.reports, m.now)
+		m.sizer.PlanRound(m.layout, m.reports, m.queueing, m.now)
 		require.NoError(m.t, topology.Validate(m.layout))
 	}
 	return topology.CountOpenPartitions(m.layout)
@@ -65,6 +66,37 @@ func TestOpenPartitionsFollowTheRate(t *testing.T) {
 	require.Equal(t, 1, m.runRounds(10, 0), "a restart of a process")
 	require.Equal(t, 2, m.runRounds(10, 1100))
 	require.Len(t, m.layout.Partitions, 12, "closed partitions are opened first")
+}
+
+func TestSaturatedLogOpensPartitionsBelowThePartitionRate(t *testing.T) {
+	m := newQueueModel(t, 12, &clusterpb.InitRequest{})
+	m.queueing = 30 * time.Millisecond
+	require.Equal(t, 1, m.runRounds(100, 600), "a slow log with little load")
+	m.queueing = 20 * time.Millisecond
+	require.Equal(t, 1, m.runRounds(100, 700))
+	m.queueing = 30 * time.Millisecond
+	require.Equal(t, 1, m.runRounds(9, 700))
+	require.Equal(t, 2, m.runRounds(1, 700))
+	m.queueing = 0
+	require.Equal(t, 2, m.runRounds(300, 700), "the load that saturated it")
+	require.Equal(t, 1, m.runRounds(120, 500))
+	require.Equal(t, 1, m.runRounds(100, 900), "the saturation is forgotten")
+}
+
+func TestSaturatedLogOpensPartitionsWhileItsRateOscillates(t *testing.T) {
+	m := newQueueModel(t, 12, &clusterpb.InitRequest{})
+	runCycle := func(saturatedRounds, otherRounds int) int {
+		m.queueing = 0
+		m.runRounds(otherRounds, 400)
+		m.queueing = 30 * time.Millisecond
+		return m.runRounds(saturatedRounds, 900)
+	}
+	for range 20 {
+		require.Equal(t, 1, runCycle(3, 3), "a log that is saturated half of the time")
+	}
+	m.queueing = 0
+	m.runRounds(10, 0)
+	require.Equal(t, []int{1, 1, 2}, []int{runCycle(4, 1), runCycle(4, 1), runCycle(4, 1)})
 }
 
 func TestOpenPartitionsOfEachLayout(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxRoundQueryBytes limits the queries of one round. Further ones get no answer.
+	// maxRoundQueryBytes limits the queries of one round.
 	maxRoundQueryBytes = 256 << 10
 	// maxProbeBytes is that limit for the receiver. It allows for the framing of each query.
 	maxProbeBytes = 2 * maxRoundQueryBytes
@@ -40,6 +40,13 @@ type Request struct {
 	Queries [][]byte
 	// isForwarded says that another process has asked, because it does not reach the leader.
 	isForwarded bool
+}
+
+func (r Request) getQueryBytes() (byteCount int) {
+	for _, query := range r.Queries {
+		byteCount += len(query)
+	}
+	return byteCount
 }
 
 // FetchHead starts a fresh round of source and waits for its result.
@@ -96,15 +103,18 @@ func newRound() *Round {
 func (r *Round) addRequest(request Request) (answerIndex int) {
 	r.isFresh, r.mayForward = r.isFresh || request.IsFresh, r.mayForward || !request.isForwarded
 	r.minSequence = max(r.minSequence, request.MinSequence)
-	queryBytes := r.queryBytes
-	for _, query := range request.Queries {
-		queryBytes += len(query)
-	}
+	queryBytes := r.queryBytes + request.getQueryBytes()
 	if queryBytes > maxRoundQueryBytes {
 		return -1
 	}
 	r.queries, r.queryBytes = append(r.queries, request.Queries...), queryBytes
 	return len(r.queries) - len(request.Queries)
+}
+
+// isTooFullFor reports whether the queries of request fit an empty round, but not r.
+func (r *Round) isTooFullFor(request Request) bool {
+	byteCount := request.getQueryBytes()
+	return byteCount <= maxRoundQueryBytes && r.queryBytes+byteCount > maxRoundQueryBytes
 }
 
 // finish has no effect after its first call.

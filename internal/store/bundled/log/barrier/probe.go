@@ -22,6 +22,10 @@ type probe struct {
 	mode  consensus.ReadMode
 	// leaderName is the replica without which a probe of consensus.ReadConfirmedByLeader fails.
 	leaderName string
+	// link carries the requests.
+	link membership.LinkKind
+	// beforeFlush may be nil. It is called once the requests are written, so that other frames can share their packets.
+	beforeFlush func()
 	// onFailure is called at most once, if the probe cannot finish round.
 	onFailure func(error)
 	// onFollowerVotes may be nil. It is called once all replicas but the leader have voted or failed, even after the end
@@ -47,10 +51,22 @@ func (b *Quorum) startProbe(p *probe, view *membership.View, names []string) {
 		p.onFailure(membership.ErrNoLeader)
 		return
 	}
+	callers := make([]*wire.Caller, 0, 8)
 	for _, name := range names {
-		if name != view.Local.Name {
-			requestVote(p, view, name)
+		if name == view.Local.Name {
+			continue
+		} else if caller := selectLink(view.Peers[name], p.link); caller != nil {
+			requestVote(p, caller, name)
+			callers = append(callers, caller)
+		} else {
+			p.addVote(name, nil, membership.ErrNoLeader)
 		}
+	}
+	if p.beforeFlush != nil {
+		p.beforeFlush()
+	}
+	for _, caller := range callers {
+		caller.Flush()
 	}
 	// The local replica is last, so that its lookups delay no message.
 	if name := view.Local.Name; slices.Contains(names, name) {
@@ -60,13 +76,16 @@ func (b *Quorum) startProbe(p *probe, view *membership.View, names []string) {
 	}
 }
 
-// requestVote passes the vote of the replica on the peer with name to p.
-func requestVote(p *probe, view *membership.View, name string) {
-	caller := view.Peers[name].GetLink(membership.LinkControl)
-	if caller == nil {
-		p.addVote(name, nil, membership.ErrNoLeader)
-		return
+// selectLink returns the link of kind to peer, or LinkControl if that has a backlog. It returns nil without a connection.
+func selectLink(peer *membership.Peer, kind membership.LinkKind) *wire.Caller {
+	if caller := peer.GetLink(kind); caller == nil || kind == membership.LinkControl || caller.GetBacklogBytes() == 0 {
+		return caller
 	}
+	return peer.GetLink(membership.LinkControl)
+}
+
+// requestVote passes the vote of the replica on the peer with name to p, once the caller has flushed the link.
+func requestVote(p *probe, caller *wire.Caller, name string) {
 	request := &clusterpb.Probe{Mode: uint32(p.mode)}
 	if name == p.leaderName || p.mode != consensus.ReadConfirmedByLeader {
 		request.Queries = p.round.queries
@@ -78,7 +97,6 @@ func requestVote(p *probe, view *membership.View, name string) {
 		}
 		p.addVote(name, reply, err)
 	})
-	caller.Flush()
 }
 
 // addVote ends p once it has a result, or can no longer get one.

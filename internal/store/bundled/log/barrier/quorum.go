@@ -3,6 +3,7 @@ package barrier
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,9 @@ const (
 	maxRounds = 2 * PacedFrameCount
 	// maxNearRounds is that limit where the round trip is so short that it paces the rounds by itself.
 	maxNearRounds = 2
+	// maxWaitingRounds hold the queries of about 30,000 reads, which is the backlog of an election. A read without an
+	// answer is repeated, and waits for its copies.
+	maxWaitingRounds = 8
 )
 
 // WriteIndex answers queries for recent writes. recent.Indexer implements it.
@@ -33,6 +37,7 @@ type Quorum struct {
 	getView  func() *membership.View
 	replicas partition.Source
 	index    WriteIndex
+	enqueuer *partition.Enqueuer
 
 	intervals intervalController
 	// namedInterval is the last interval that the replicas have named, in nanoseconds.
@@ -40,8 +45,9 @@ type Quorum struct {
 	roleGeneration atomic.Uint64
 
 	// mutex guards the pacing of the rounds.
-	mutex         sync.Mutex
-	next          *Round
+	mutex sync.Mutex
+	// waiting has the rounds that are not sent yet, in order. All but the last are full.
+	waiting       []*Round
 	inFlightCount int
 	pacer         flow.Pacer
 	isTimerSet    bool
@@ -49,11 +55,14 @@ type Quorum struct {
 }
 
 // NewQuorum returns a Quorum whose rounds fail once ctx ends. index may be nil if replicas never has partition 0.
+// The blocks of enqueuer share the packets of the rounds.
 func NewQuorum(
 	ctx context.Context, getView func() *membership.View, replicas partition.Source, index WriteIndex,
+	enqueuer *partition.Enqueuer,
 ) *Quorum {
 	return &Quorum{
-		ctx: ctx, getView: getView, replicas: replicas, index: index, pacer: flow.Pacer{InFlightCount: PacedFrameCount},
+		ctx: ctx, getView: getView, replicas: replicas, index: index, enqueuer: enqueuer,
+		pacer: flow.Pacer{InFlightCount: PacedFrameCount},
 	}
 }
 
@@ -71,11 +80,11 @@ func (b *Quorum) Start(request Request) (round *Round, answerIndex int, err erro
 		return round, answerIndex, nil
 	}
 	b.mutex.Lock()
-	if b.next == nil {
-		b.next = b.newRound()
-		b.next.isPaced = true
+	if count := len(b.waiting); count == 0 || (count < maxWaitingRounds && b.waiting[count-1].isTooFullFor(request)) {
+		b.waiting = append(b.waiting, b.newRound())
+		b.waiting[count].isPaced = true
 	}
-	round = b.next
+	round = b.waiting[len(b.waiting)-1]
 	answerIndex = round.addRequest(request)
 	b.sendAndUnlock()
 	return round, answerIndex, nil
@@ -111,11 +120,11 @@ func getMaxInterval(view *membership.View) time.Duration {
 
 // sendAndUnlock sends the next round, if there is one and it is due, and releases b.mutex.
 func (b *Quorum) sendAndUnlock() {
-	round := b.next
-	if round == nil || b.isTimerSet {
+	if len(b.waiting) == 0 || b.isTimerSet {
 		b.mutex.Unlock()
 		return
 	}
+	round := b.waiting[0]
 	view, now := b.getView(), time.Now()
 	b.pacer.MinInterval, b.pacer.MaxInterval = b.GetMinInterval(), getMaxInterval(view)
 	maxCount := maxRounds
@@ -124,18 +133,22 @@ func (b *Quorum) sendAndUnlock() {
 	} else if named := time.Duration(b.namedInterval.Load()); named > b.pacer.MaxInterval {
 		b.pacer.MaxInterval = named
 	}
-	if delay := b.pacer.RequestSend(now); delay > 0 || b.inFlightCount >= maxCount {
+	delay := b.pacer.RequestSend(now)
+	sharesLink := b.enqueuer.ScheduleRound(view, b.pacer.GetInterval(), delay > 0)
+	if delay > 0 || b.inFlightCount >= maxCount {
 		if b.isTimerSet = delay > 0; b.isTimerSet {
 			time.AfterFunc(delay, b.sendDelayedRound)
 		}
 		b.mutex.Unlock()
 		return
 	}
-	b.next = nil
+	b.waiting = slices.Delete(b.waiting, 0, 1)
 	b.pacer.ObserveSend(now)
 	b.inFlightCount++
 	selected := b.selector.selectReplicas(view, round.isFresh, b.pacer.MinInterval > minInterval)
-	b.mutex.Unlock()
+	if b.mutex.Unlock(); sharesLink {
+		selected.link = membership.LinkEnqueue
+	}
 	b.sendRound(round, view, selected, now)
 }
 
@@ -171,7 +184,7 @@ func (b *Quorum) sendRound(round *Round, view *membership.View, selected selecti
 			b.mutex.Lock()
 			b.selector.observeFollowerFailure()
 			b.mutex.Unlock()
-		} else if caller := leader.Peer.GetLink(membership.LinkControl); caller != nil && caller.GetIdleTime() >= timeout {
+		} else if caller := selectLink(leader.Peer, selected.link); caller != nil && caller.GetIdleTime() >= timeout {
 			leader.Peer.MarkSuspect()
 		}
 		retry(errProbeTimeout)
@@ -181,7 +194,10 @@ func (b *Quorum) sendRound(round *Round, view *membership.View, selected selecti
 			return
 		}
 	}
-	first := &probe{round: round, mode: selected.mode, onFailure: retry}
+	first := &probe{round: round, mode: selected.mode, link: selected.link, onFailure: retry}
+	if selected.link == membership.LinkEnqueue {
+		first.beforeFlush = b.enqueuer.SendWithRound
+	}
 	if selected.mode == consensus.ReadConfirmedByMajority {
 		first.onFollowerVotes = func(isConfirmed bool) {
 			duration := time.Since(now)

@@ -43,6 +43,7 @@ type selection struct {
 	mode        consensus.ReadMode
 	names       []string
 	omitsLeader bool
+	link        membership.LinkKind
 	// timeout is the wait after which the round makes further attempts.
 	timeout time.Duration
 }
@@ -68,6 +69,9 @@ func (s *replicaSelector) selectReplicas(view *membership.View, isFresh, isBusy 
 		selected.mode, selected.names = consensus.ReadUnconfirmed, []string{leader.Name}
 	case !isFresh:
 		selected.mode = consensus.ReadUnconfirmed
+	case slices.ContainsFunc(selected.names, func(name string) bool { return name != leader.Name && view.Peers[name].IsSilent() }):
+		// The other two may need the vote of that follower, and the probe would fail only at its timeout.
+		return selected
 	case hasPairs:
 		selected.mode = consensus.ReadConfirmedByMajority
 		s.roundCount++

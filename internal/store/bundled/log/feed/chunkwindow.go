@@ -14,6 +14,8 @@ type retainedChunk struct {
 	extents   topology.ExtentSet
 	time      time.Time
 	byteCount int
+	// readCount is the number of streams to which a splitter has given it.
+	readCount int
 }
 
 func (r *retainedChunk) getEnd() uint64 { return r.chunk.Start + uint64(len(r.chunk.Entries)) }
@@ -57,6 +59,14 @@ func (w *chunkWindow) trim(maxAge time.Duration, maxBytes int) {
 		w.chunks[0] = nil
 		w.chunks = w.chunks[1:]
 	}
+}
+
+// countReaders returns the highest readCount of the chunks that are younger than maxAge.
+func (w *chunkWindow) countReaders(maxAge time.Duration) (readerCount int) {
+	for index := len(w.chunks) - 1; index >= 0 && time.Since(w.chunks[index].time) < maxAge; index-- {
+		readerCount = max(readerCount, w.chunks[index].readCount)
+	}
+	return readerCount
 }
 
 // find returns the chunk that has position, or nil.

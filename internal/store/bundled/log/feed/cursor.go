@@ -17,6 +17,8 @@ type entryCursor struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	reader *Reader
+	// isPrefetched says that reader is used only while the prefetcher cannot be.
+	isPrefetched bool
 	// position is that of the next entry.
 	position uint64
 	// buffered are the entries of the last chunk that no batch has taken yet.
@@ -64,6 +66,12 @@ func (c *entryCursor) readChunk() (*pb.Chunk, error) {
 			return result.chunk, result.err
 		}
 		c.readAhead = nil
+	}
+	if feed, request := c.reader.feed, c.reader.request; c.isPrefetched && feed.canPrefetch(request.Partition) {
+		c.reader.Close()
+		chunk, err := feed.prefetcher.awaitChunk(c.ctx, request.Partition, request.Start)
+		request.Start += uint64(len(chunk.GetEntries()))
+		return chunk, err
 	}
 	chunk, err := c.reader.readChunk(c.ctx)
 	if err == nil && c.hasBacklog(chunk) {

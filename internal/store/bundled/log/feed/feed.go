@@ -9,6 +9,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/log/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
 )
@@ -24,8 +25,12 @@ type Cluster interface {
 type Limits struct {
 	// ForwardRate is the bytes of changes per second from which the copies of a shard forward them.
 	ForwardRate int64
-	// RoundBytes limits the rounds that the process retains for other stores.
-	RoundBytes int
+	// RoundBytes limits the rounds that a replica of the commit log retains for storage, and ForwardBytes those that a
+	// store retains for other copies.
+	RoundBytes, ForwardBytes int
+	// PrefetchBytes limits the entries of other partitions that a replica of the commit log retains. It can
+	// take more while a consumer replays a backlog.
+	PrefetchBytes int
 }
 
 // Feed reads the partitions from local replicas or from peers, and serves the local ones to peers.
@@ -39,6 +44,7 @@ type Feed struct {
 	startTime     time.Time
 	splitter      *splitter
 	forwarder     forwarder
+	prefetcher    *prefetcher
 	getSplitCache func() *splitCache
 	// historyReadSlots has an element for each read that counts toward maxHistoryReads.
 	historyReadSlots chan struct{}
@@ -53,8 +59,14 @@ func New(
 		getSplitCache:    sync.OnceValue(func() *splitCache { return new(splitCache) }),
 		historyReadSlots: make(chan struct{}, maxHistoryReads), limits: limits,
 	}
-	f.splitter, f.forwarder.maxBytes = &splitter{feed: f, pacer: f.newPacer()}, limits.RoundBytes
+	f.splitter, f.forwarder.maxBytes = &splitter{feed: f, pacer: f.newPacer()}, limits.ForwardBytes
+	f.prefetcher = newPrefetcher(ctx, f)
 	return f
+}
+
+// GetRoundInterval is topology.GetRoundInterval for the current topology.
+func (f *Feed) GetRoundInterval() time.Duration {
+	return topology.GetRoundInterval(f.cluster.GetTopology())
 }
 
 // NewBatchReader returns a reader of the committed batches after afterSequence. The caller closes it.
@@ -88,7 +100,7 @@ func (f *Feed) Drain(ctx context.Context, request *pb.DrainRequest, emit func(*p
 		reader.early = partition.NewEarlyDrain(request.Guard)
 	}
 	for {
-		chunk, err := reader.readChunk(ctx)
+		chunk, err := reader.readSummaries(ctx)
 		if err == nil {
 			err = emit(chunk)
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -15,7 +16,7 @@ import (
 
 // forwardRetention limits the age of the chunks that a store keeps for the other copies of its shards. A copy that is
 // further behind reads from the log.
-const forwardRetention = 2 * splitRetention
+const forwardRetention = time.Second
 
 // forwarder passes the changes that this store has received from the log on to other copies, without decoding them.
 type forwarder struct {

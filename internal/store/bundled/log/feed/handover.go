@@ -29,9 +29,11 @@ func (j *Joiner) NewHandover(ctx context.Context, extents topology.ExtentSet) *H
 func (j *Joiner) newExtentCursor(
 	ctx context.Context, partition uint32, start uint64, extents topology.ExtentSet,
 ) *entryCursor {
-	return newEntryCursor(ctx, j.feed.newReader(&clusterpb.StreamRequest{
+	cursor := newEntryCursor(ctx, j.feed.newReader(&clusterpb.StreamRequest{
 		Kind: clusterpb.StreamRequest_KIND_ENTRIES, Partition: partition, Start: start, Extents: extents,
 	}, j.policy))
+	cursor.isPrefetched = j.isPrefetched
+	return cursor
 }
 
 // Connect dials the peers, while the Joiner may be in use. A stream that it cannot open is opened when it is needed.

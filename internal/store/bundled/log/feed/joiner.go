@@ -21,7 +21,7 @@ const (
 	// A group takes no further batch once it has maxGroupBatches, maxGroupEntries, or maxGroupBytes of entries or
 	// of changes.
 	maxGroupBatches = 256
-	maxGroupEntries = 2048
+	maxGroupEntries = 4096
 	maxGroupBytes   = 4 << 20
 	// A group is expanded by one goroutine per minEntriesPerExpander entries, up to maxExpanders.
 	minEntriesPerExpander = 256
@@ -47,6 +47,8 @@ var spareBatches = sync.Pool{New: func() any { return new(joinedBatch) }}
 type Joiner struct {
 	feed   *Feed
 	policy failurePolicy
+	// isPrefetched says that the cursors use the prefetcher where they can.
+	isPrefetched bool
 	// cursors, by partition, are filtered for extents.
 	cursors       map[uint32]*entryCursor
 	extents       topology.ExtentSet
@@ -69,7 +71,14 @@ func (f *Feed) NewJoiner() *Joiner {
 	}
 }
 
-// AddDelivery lets the following calls of JoinBatches use the entries that came with the batches of delivery.
+// NewPrefetchingJoiner is NewJoiner for a replica of the commit log that joins each batch as soon as it commits.
+func (f *Feed) NewPrefetchingJoiner() *Joiner {
+	joiner := f.NewJoiner()
+	joiner.isPrefetched = true
+	return joiner
+}
+
+// AddDelivery lets the following calls of JoinBatches use the changes that came with the batches of delivery.
 func (j *Joiner) AddDelivery(delivery Delivery) { j.delivery = delivery }
 
 // JoinBatches returns the changes within extents of a group of one or more leading elements of batches. They are
@@ -156,9 +165,6 @@ func (j *Joiner) readEntries(ctx context.Context, batch *pb.Batch, joined *joine
 			joined.entries = append(joined.entries, make([]txn.Entry, span.Count)...)
 			continue
 		}
-		if j.takeDeliveredEntries(span, joined) {
-			continue
-		}
 		cursor := j.seekCursor(ctx, span.Partition, span.Start)
 		for range span.Count {
 			entry, err := cursor.readEntry()
@@ -170,26 +176,6 @@ func (j *Joiner) readEntries(ctx context.Context, batch *pb.Batch, joined *joine
 	}
 	entryWaitDuration.Observe(time.Since(start).Seconds())
 	return nil
-}
-
-// takeDeliveredEntries appends the entries of span to those of joined, if j.delivery has them for j.extents.
-func (j *Joiner) takeDeliveredEntries(span *pb.Span, joined *joinedBatch) bool {
-	delivered := j.delivery.entries
-	if delivered == nil || span.Partition != 0 || !slices.Equal(j.delivery.extents, j.extents) ||
-		span.Start < delivered.Start || span.Start-delivered.Start+uint64(span.Count) > uint64(len(delivered.Entries)) {
-		return false
-	}
-	if cursor := j.cursors[0]; cursor != nil {
-		cursor.close()
-		delete(j.cursors, 0)
-	}
-	for _, entry := range delivered.Entries[span.Start-delivered.Start:][:span.Count] {
-		if len(entry) == 0 {
-			entry = nil
-		}
-		joined.entries = append(joined.entries, entry)
-	}
-	return true
 }
 
 // expandGroup sets the changes of the group, which has entryCount entries and starts at the first of batches. It ends

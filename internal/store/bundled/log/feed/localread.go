@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"errors"
+	"math"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/log/partition"
@@ -18,7 +19,10 @@ var errLocalReadTimeout = errors.New("the read of the local log has not returned
 func (r *Reader) readLocalHistory(ctx context.Context, local *partition.Replica) (*pb.Chunk, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, historyTimeout, errLocalReadTimeout)
 	defer cancel()
-	slots, kind, position := r.feed.historyReadSlots, r.request.Kind, r.request.Start
+	slots, kind, position, end := r.feed.historyReadSlots, r.request.Kind, r.request.Start, uint64(math.MaxUint64)
+	if r.neededEnd > position {
+		end = r.neededEnd
+	}
 	select {
 	case slots <- struct{}{}:
 	case <-ctx.Done():
@@ -27,7 +31,7 @@ func (r *Reader) readLocalHistory(ctx context.Context, local *partition.Replica)
 	results := make(chan chunkResult, 1)
 	go func() {
 		defer func() { <-slots }()
-		chunk, err := local.AwaitChunk(ctx, kind, position)
+		chunk, err := local.AwaitChunkBefore(ctx, kind, position, end)
 		results <- chunkResult{chunk: chunk, err: err}
 	}()
 	select {

@@ -6,24 +6,11 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/timing"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
-const (
-	// deliveryInterval separates the chunks of batches for paced storage. Most reads get the writes in
-	// between from the log, and the others wait for up to one interval. See journal/recent-writes.md.
-	deliveryInterval = timing.TickInterval
-	// In a large cluster the interval is intervalPerStore for each store, up to maxRoundInterval, so the log's packets
-	// do not grow with their number.
-	intervalPerStore = time.Millisecond
-	maxRoundInterval = 50 * time.Millisecond
-)
-
-// getRoundInterval returns the time between two rounds of a splitter.
-func getRoundInterval(layout *clusterpb.Topology) time.Duration {
-	return min(max(time.Duration(len(layout.GetProcesses()))*intervalPerStore, deliveryInterval), maxRoundInterval)
-}
+const deliveryInterval = topology.MinRoundInterval
 
 // pacer delivers the batches of a local replica to one consumer.
 type pacer struct {

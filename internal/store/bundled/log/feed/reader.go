@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -23,7 +24,7 @@ const (
 	// streamTimeout is the silence after which a reader moves to another replica. It spans two heartbeats.
 	streamTimeout = 250 * time.Millisecond
 	// entryTimeout, plus entryTimeoutRoundTrips round trips, replaces streamTimeout for storage,
-	// which asks only for entries that are known to exist.
+	// which asks only for entries that are known to exist, and for records, whose heartbeats are frequent.
 	entryTimeout           = 30 * time.Millisecond
 	entryTimeoutRoundTrips = 15
 	// maxTimeoutDoublings limits the growth of either timeout while no replica meets it.
@@ -57,8 +58,11 @@ type Reader struct {
 	policy  failurePolicy
 	// early is nil unless the reader may return entries before they are durable.
 	early *partition.EarlyDrain
-	// pacer is nil unless this is a StorageReader.
-	pacer *pacer
+	// pacer and storageSource are nil unless this is a StorageReader.
+	pacer         *pacer
+	storageSource *storageSource
+	// neededEnd, while it is above request.Start, ends the chunks that a reader for history takes from the local replica.
+	neededEnd uint64
 
 	// stream is nil unless it is open to source.
 	stream *transport.Stream
@@ -67,6 +71,8 @@ type Reader struct {
 	selectionTime time.Time
 	// failureCount counts the failed attempts since the last chunk.
 	failureCount int
+	// failedSources were the sources of those attempts, from the oldest failure to the latest.
+	failedSources []*membership.Peer
 	// missingAt names the replicas that lack the next position. The first has truncated it.
 	missingAt []string
 }
@@ -115,7 +121,7 @@ func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 		switch {
 		case err == nil && len(chunk.GetEntries()) > 0:
 			r.request.Start += uint64(len(chunk.Entries))
-			r.missingAt, r.failureCount = nil, 0
+			r.missingAt, r.failureCount, r.failedSources = nil, 0, nil
 			return chunk, nil
 		case errors.Is(err, txn.ErrMalformed):
 			return nil, err
@@ -130,11 +136,11 @@ func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 				return nil, r.newStalledError(errors.New("the reachable replicas are behind"))
 			}
 		default:
+			r.recordFailure()
 			r.Close()
 			if r.hasTimedOut(answerTime) {
 				return nil, r.newStalledError(err)
 			}
-			r.failureCount++
 			if r.failureCount > 1 {
 				wakeup.Sleep(ctx, timing.MinRetryDelay)
 			}
@@ -144,6 +150,19 @@ func (r *Reader) readChunk(ctx context.Context) (*pb.Chunk, error) {
 		return nil, txn.AsError(ctx.Err())
 	}
 	return nil, waitlist.ErrClosed
+}
+
+// recordFailure counts a failed attempt of r.source, which is nil for the local replica.
+func (r *Reader) recordFailure() {
+	r.failureCount++
+	r.failedSources = append(slices.DeleteFunc(r.failedSources, func(p *membership.Peer) bool { return p == r.source }), r.source)
+}
+
+// selectCandidate returns the first of candidates that has not failed, or else the one whose failure is the oldest.
+func (r *Reader) selectCandidate(candidates []*membership.Peer) *membership.Peer {
+	return slices.MinFunc(candidates, func(first, second *membership.Peer) int {
+		return cmp.Compare(slices.Index(r.failedSources, first), slices.Index(r.failedSources, second))
+	})
 }
 
 // awaitSource is called while there is no replica to ask. It returns nil after a delay if the reader should try again.
@@ -206,7 +225,12 @@ func (r *Reader) selectSource() *partition.Replica {
 		if isCurrent && local.GetStart(request.Kind) <= request.Start {
 			return local
 		}
-		if time.Since(r.selectionTime) < reselectionInterval && !view.IsLagging(request.Partition, r.source.GetName()) {
+		interval := reselectionInterval
+		if r.storageSource != nil {
+			interval = planInterval
+		}
+		if name := r.source.GetName(); time.Since(r.selectionTime) < interval &&
+			!view.IsLagging(request.Partition, name) && !isLeaving(view.Reports[name]) {
 			return nil
 		}
 		r.selectionTime = time.Now()
@@ -226,7 +250,10 @@ func (r *Reader) selectSource() *partition.Replica {
 	if len(candidates) == 0 {
 		return local
 	}
-	r.source, r.selectionTime = candidates[r.failureCount%len(candidates)], time.Now()
+	r.source, r.selectionTime = r.selectCandidate(candidates), time.Now()
+	if r.storageSource != nil {
+		r.storageSource.setCurrent(r.source)
+	}
 	return nil
 }
 
@@ -240,19 +267,16 @@ func (r *Reader) listCandidates() []*membership.Peer {
 		return view.IsLagging(r.request.Partition, p.GetName())
 	})
 	candidates = omitUnlessAll(candidates, func(p *membership.Peer) bool { return isLeaving(view.Reports[p.GetName()]) })
-	if r.request.IsJoined {
-		return orderStorageSources(view, r.feed.cluster.GetState(), candidates)
+	if r.storageSource != nil {
+		candidates = r.storageSource.orderSources(view, r.feed.cluster.GetState(), candidates)
+		return slices.DeleteFunc(candidates, func(p *membership.Peer) bool { return slices.Contains(r.missingAt, p.GetName()) })
 	}
-	if r.request.Kind != clusterpb.StreamRequest_KIND_SUMMARIES {
-		return candidates
+	switch r.request.Kind {
+	case clusterpb.StreamRequest_KIND_RECORDS:
+		orderRecordSources(view, r.feed.cluster.GetState(), r.request.Partition, candidates)
+	case clusterpb.StreamRequest_KIND_SUMMARIES:
+		orderSequencerSources(view, r.request.Partition, candidates)
 	}
-	// Commits wait for summaries, so these come from the replica that learns of a commit first: a
-	// follower with consensus.Config.HasPairCommit, and otherwise the leader.
-	leader := view.GetLeader(r.request.Partition).Peer
-	hasPairCommit := r.request.Partition != 0 && view.Topology.GetReplicaCount() == 3
-	membership.MoveToEnd(candidates, func(candidate *membership.Peer) bool {
-		return (candidate == leader) == hasPairCommit || membership.IsSlow(view.Reports[candidate.GetName()])
-	})
 	return candidates
 }
 
@@ -267,17 +291,24 @@ func omitUnlessAll(peers []*membership.Peer, isAvoided func(*membership.Peer) bo
 // getTimeout returns the silence after which r.source has failed.
 func (r *Reader) getTimeout() time.Duration {
 	timeout := streamTimeout
-	if r.request.Kind == clusterpb.StreamRequest_KIND_ENTRIES {
+	if kind := r.request.Kind; kind == clusterpb.StreamRequest_KIND_ENTRIES || kind == clusterpb.StreamRequest_KIND_RECORDS {
 		timeout = min(entryTimeout+entryTimeoutRoundTrips*r.source.GetRoundTrip(), streamTimeout)
+	}
+	if r.request.AcceptsShards {
+		// A store that turns to the leader makes that split every batch too.
+		timeout += topology.GetStreamAllowance(r.feed.cluster.GetTopology())
 	}
 	return timeout << min(r.failureCount, maxTimeoutDoublings)
 }
 
 // openStream connects to r.source.
 func (r *Reader) openStream(ctx context.Context) (err error) {
-	if r.request.Kind == clusterpb.StreamRequest_KIND_ENTRIES {
+	switch r.request.Kind {
+	case clusterpb.StreamRequest_KIND_ENTRIES:
 		// However short the round trip, the batch of an entry must still be cut and synced.
 		r.request.Interval = max(2*r.source.GetCoalescingInterval(), timing.PollInterval).Microseconds()
+	case clusterpb.StreamRequest_KIND_RECORDS:
+		r.request.Interval = min(r.source.GetCoalescingInterval(), timing.PollInterval).Microseconds()
 	}
 	address, timeout := r.source.Address, 2*r.getTimeout()
 	r.stream, err = transport.OpenStream(ctx, r.feed.endpoint, address, timeout, transport.TypeStream, r.request)
@@ -305,6 +336,8 @@ func (r *Reader) receiveChunk(ctx context.Context) (chunk *pb.Chunk, err error) 
 	}
 	if err != nil && time.Since(start) >= timeout {
 		r.source.MarkSuspect()
+	} else if err == nil && request.Kind == clusterpb.StreamRequest_KIND_RECORDS {
+		err = partition.ExpandRecords(chunk)
 	}
 	return chunk, err
 }

@@ -34,17 +34,17 @@ func isSplit(batch *pb.Batch) bool {
 // splitSpans replace the spans of a split batch. No batch in the log has entries but no results.
 var splitSpans = []*pb.Span{{Count: 1}}
 
-// canSplit reports whether batch has changes, and all of them are in it or in partition 0.
+// canSplit reports whether batch has changes, and is not part of a restore.
 func canSplit(batch *pb.Batch) bool {
-	return batch.Restore == nil && (len(batch.Results) > 0 || len(batch.Replicated.GetEvents()) > 0) &&
-		(len(batch.Spans) == 0 || (len(batch.Spans) == 1 && batch.Spans[0].Partition == 0))
+	return batch.Restore == nil && (len(batch.Results) > 0 || len(batch.Replicated.GetEvents()) > 0)
 }
 
 // markSplit removes from batch what only store.Changes.Expand and the log need.
 func markSplit(batch *pb.Batch) {
 	batch.Spans, batch.Results, batch.ExpiredKeys, batch.AddExpiries, batch.Guard = splitSpans, nil, nil, nil, nil
+	batch.PreviousValues = nil
 	if replicated := batch.Replicated; replicated != nil {
-		replicated.Events, replicated.Outcomes = nil, nil
+		replicated.Events, replicated.HasCompressedEvents, replicated.Outcomes = nil, false, nil
 	}
 }
 
@@ -103,6 +103,7 @@ func compareEnd(isAfterBound bool) int {
 type shardEncoder struct {
 	// shards cover all keys and all slots. The items of one are dropped unless isNeeded is true at its index.
 	shards        topology.ExtentSet
+	shardIndex    *topology.ShardIndex
 	isNeeded      []bool
 	firstSequence uint64
 
@@ -112,8 +113,8 @@ type shardEncoder struct {
 	changes       store.Changes
 }
 
-func (e *shardEncoder) reset(shards topology.ExtentSet, isNeeded []bool, firstSequence uint64) {
-	e.shards, e.isNeeded, e.firstSequence = shards, isNeeded, firstSequence
+func (e *shardEncoder) reset(shards topology.ExtentSet, shardIndex *topology.ShardIndex, isNeeded []bool, firstSequence uint64) {
+	e.shards, e.shardIndex, e.isNeeded, e.firstSequence = shards, shardIndex, isNeeded, firstSequence
 	e.items = slices.Grow(e.items[:0], len(shards))[:len(shards)]
 	e.lastSequences = slices.Grow(e.lastSequences[:0], len(shards))[:len(shards)]
 	for index := range e.items {
@@ -140,7 +141,7 @@ func (e *shardEncoder) addChanges() {
 		if write.Kind != txn.MutationDeleteRange {
 			// Consecutive writes are usually in one shard.
 			if !topology.GetRange(e.shards[shardIndex]).Contains(write.Key) {
-				shardIndex = e.shards.SearchKey(write.Key)
+				shardIndex = e.shardIndex.SearchKey(write.Key)
 			}
 			e.addWrite(shardIndex, write)
 			continue
@@ -153,7 +154,7 @@ func (e *shardEncoder) addChanges() {
 		}
 	}
 	for _, outcome := range e.changes.Outcomes {
-		if index := e.shards.SearchSlot(topology.GetSlot(outcome[:len(txn.ID{})])); e.isNeeded[index] {
+		if index := e.shardIndex.SearchSlot(topology.GetSlot(outcome[:len(txn.ID{})])); e.isNeeded[index] {
 			e.items[index] = txn.AppendBytes(e.appendTag(index, tagOutcome), outcome)
 		}
 	}

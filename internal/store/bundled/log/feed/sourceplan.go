@@ -2,13 +2,11 @@ package feed
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
@@ -75,32 +73,6 @@ func planSources(view *membership.View, extents topology.ExtentSet, isExcluded f
 		plan.fromLog = extents
 	}
 	return plan
-}
-
-// orderStorageSources returns replicas of the commit log in the order in which a store should read from them. Every
-// commit waits for the leader, and the sequencer's standby decodes and replays every entry, so those come last. With
-// three replicas, one thus splits the batches for all stores. Stores start at different ones of any others.
-func orderStorageSources(view *membership.View, state *pb.State, replicas []*membership.Peer) []*membership.Peer {
-	getCost := func(replica *membership.Peer) int {
-		switch {
-		case isDistant(view.Reports[replica.GetName()]):
-			return 3
-		case replica == view.GetLeader(0).Peer:
-			return 2
-		case replica.Address == state.GetStandby().GetCandidate().GetAddress():
-			return 1
-		}
-		return 0
-	}
-	slices.SortFunc(replicas, func(first, second *membership.Peer) int {
-		return cmp.Or(cmp.Compare(getCost(first), getCost(second)), cmp.Compare(first.Address, second.Address))
-	})
-	bestCount := min(len(replicas), 1)
-	for bestCount < len(replicas) && getCost(replicas[bestCount]) == getCost(replicas[0]) {
-		bestCount++
-	}
-	first := view.Rank % max(bestCount, 1)
-	return slices.Concat(replicas[first:bestCount], replicas[:first], replicas[bestCount:])
 }
 
 // isDistant reports whether the sender of report, which may be nil, would delay a stream by rounds. A penalty alone is no

@@ -3,12 +3,9 @@ package feed
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/seqkv/seqkv/internal/health"
-	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
@@ -24,26 +21,6 @@ func newView(local string, names ...string) *membership.View {
 		view.Peers[name].SetReport(view.Reports[name])
 	}
 	return view
-}
-
-func TestStorageReadsFromTheLeastBusyReplica(t *testing.T) {
-	view := newView("store", "leader", "standby", "a", "b")
-	view.Leaders = []membership.Leader{{Peer: view.Peers["leader"]}}
-	state := &pb.State{Standby: &pb.Slot{Candidate: &pb.Candidate{Address: "standby"}}}
-	listSources := func() (names []string) {
-		replicas := []*membership.Peer{view.Peers["leader"], view.Peers["standby"], view.Peers["b"], view.Peers["a"]}
-		for _, replica := range orderStorageSources(view, state, replicas) {
-			names = append(names, replica.GetName())
-		}
-		return names
-	}
-	require.Equal(t, []string{"a", "b", "standby", "leader"}, listSources())
-	view.Rank = 1
-	view.Reports["b"].Penalty, view.Reports["b"].Delay = health.MaxPenalty, (5 * time.Millisecond).Microseconds()
-	require.Equal(t, []string{"b", "a", "standby", "leader"}, listSources())
-	view.Reports["b"].Delay = (50 * time.Millisecond).Microseconds()
-	require.Equal(t, []string{"a", "standby", "leader", "b"}, listSources())
-	require.Empty(t, orderStorageSources(view, state, nil))
 }
 
 func TestOneCopyOfEachShardReadsFromTheLog(t *testing.T) {

@@ -1,9 +1,7 @@
 package feed
 
 import (
-	"context"
 	"runtime"
-	"slices"
 	"sync"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -26,6 +24,8 @@ const (
 	maxRangeParts       = 1024
 	// minPooledBytes is the memory that an encoder may keep however small the last round was.
 	minPooledBytes = 1 << 20
+	// pooledFactor is the multiple of the last round that it may keep. Each shard keeps room for its own largest part.
+	pooledFactor = 16
 )
 
 var shardEncoders = sync.Pool{New: func() any { return new(shardEncoder) }}
@@ -35,36 +35,38 @@ type round struct {
 	batches []pb.Batch
 	// encoded has the elements of batches as they are sent.
 	encoded [][]byte
-	// entries are those of partition 0.
-	entries *pb.Chunk
+	// entries has those of a leading part of batches, in order. The entries of a batch start at its element of offsets.
+	entries []txn.Entry
+	offsets []int
 }
 
-// splitChunk replaces the batches of chunk, which local has, by those of a leading part without their results, and sets
+// entrySource returns the entries of a partition from position, or nil if it cannot.
+type entrySource func(partition uint32, position uint64) *pb.Chunk
+
+// splitChunk replaces the batches of chunk by those of a leading part without their results, and sets
 // chunk.Shards to their changes in the shards of layout that overlap extents. It returns the size of those before
-// compression. A batch stays whole if it exceeds maxEntryBytes or has entries of another partition.
+// compression. A batch stays whole if it exceeds maxEntryBytes, or if source lacks one of its entries.
 func splitChunk(
-	ctx context.Context, local batchLog, chunk *pb.Chunk, layout *clusterpb.Topology, extents topology.ExtentSet,
+	chunk *pb.Chunk, batches []pb.Batch, source entrySource, layout *clusterpb.Topology, extents topology.ExtentSet,
 	maxEntryBytes int,
-) (byteCount int, err error) {
-	r := round{encoded: chunk.Entries}
-	if r.batches, err = parseBatches(chunk); err != nil {
-		return 0, err
-	}
-	var batchCount int
-	if r.entries, batchCount = readEntries(ctx, local, r.batches, maxEntryBytes); batchCount == 0 {
+) (byteCount int) {
+	r := round{batches: batches, encoded: chunk.Entries}
+	batchCount := r.readEntries(source, maxEntryBytes)
+	if batchCount == 0 {
 		chunk.Entries = chunk.Entries[:1]
-		return 0, nil
+		return 0
 	}
 	shards, isNeeded := make(topology.ExtentSet, len(layout.Shards)), make([]bool, len(layout.Shards))
 	for index, shard := range layout.Shards {
 		shards[index], isNeeded[index] = shard.Extent, overlapsExtents(shard.Extent, extents)
 	}
-	workerCount := max(min(len(r.entries.Entries)/minEntriesPerExpander, batchCount, maxExpanders, runtime.GOMAXPROCS(0)), 1)
+	shardIndex := topology.NewShardIndex(shards)
+	workerCount := max(min(len(r.entries)/minEntriesPerExpander, batchCount, maxExpanders, runtime.GOMAXPROCS(0)), 1)
 	encoders, ends := make([]*shardEncoder, workerCount), make([]int, workerCount)
 	getStart := func(worker int) int { return batchCount * worker / workerCount }
 	runWorkers(workerCount, func(worker int) {
 		encoders[worker] = shardEncoders.Get().(*shardEncoder)
-		encoders[worker].reset(shards, isNeeded, chunk.Start+1)
+		encoders[worker].reset(shards, &shardIndex, isNeeded, chunk.Start+1)
 		ends[worker] = r.splitBatches(encoders[worker], getStart(worker), getStart(worker+1), maxRoundMemoryBytes/workerCount)
 	})
 	usedCount := 1
@@ -85,11 +87,11 @@ func splitChunk(
 	chunk.Entries = chunk.Entries[:ends[usedCount-1]]
 	for _, encoder := range encoders {
 		// The memory for a burst would otherwise stay in use.
-		if encoder.getMemoryBytes() <= minPooledBytes+4*byteCount {
+		if encoder.getMemoryBytes() <= minPooledBytes+pooledFactor*byteCount {
 			shardEncoders.Put(encoder)
 		}
 	}
-	return byteCount, nil
+	return byteCount
 }
 
 // runWorkers calls work with each index below workerCount, in parallel.
@@ -105,20 +107,13 @@ func runWorkers(workerCount int, work func(worker int)) {
 // splitBatches adds the batches with indexes in [start, end) to encoder, until their changes take maxMemoryBytes. It
 // returns the index of the first that it has not processed.
 func (r *round) splitBatches(encoder *shardEncoder, start, end, maxMemoryBytes int) int {
-	var entries []txn.Entry
 	for memoryBytes := 0; start < end && memoryBytes < maxMemoryBytes; start++ {
 		batch := &r.batches[start]
 		if !canSplit(batch) {
 			continue
 		}
-		entries = entries[:0]
-		for _, span := range batch.Spans {
-			for _, entry := range r.entries.Entries[span.Start-r.entries.Start:][:span.Count] {
-				entries = append(entries, entry)
-			}
-		}
 		// The receivers of a whole batch get the same error, and report it.
-		err := encoder.changes.Expand(batch, entries)
+		err := encoder.changes.Expand(batch, r.entries[r.offsets[start]:r.offsets[start+1]])
 		batchBytes := encoder.changes.GetMemoryBytes()
 		if memoryBytes += batchBytes; err != nil || batchBytes > maxSplitMemoryBytes ||
 			encoder.countRangeParts() > maxRangeParts {
@@ -139,36 +134,27 @@ func (e *shardEncoder) getMemoryBytes() (byteCount int) {
 	return byteCount + cap(e.changes.Writes)*writeMemoryBytes
 }
 
-// readEntries returns the entries of partition 0 of the first batchCount elements of batches. The next batch has
-// entries beyond maxBytes, or some that local cannot read.
-func readEntries(
-	ctx context.Context, local batchLog, batches []pb.Batch, maxBytes int,
-) (joined *pb.Chunk, batchCount int) {
-	joined = &pb.Chunk{}
-	var buffered [][]byte
+// readEntries sets r.entries and r.offsets for the first batchCount batches. The next batch has entries beyond maxBytes,
+// or some that source lacks.
+func (r *round) readEntries(source entrySource, maxBytes int) (batchCount int) {
+	// The fence has checked that each span continues the previous one of its partition.
+	var buffered [store.MaxPartitions][][]byte
 	byteCount := 0
-	for ; batchCount < len(batches); batchCount++ {
-		spans := batches[batchCount].Spans
-		index := slices.IndexFunc(spans, func(span *pb.Span) bool { return span.Partition == 0 })
-		if index < 0 {
-			continue
-		}
-		// The fence has checked that each span continues the previous one.
-		if buffered == nil {
-			joined.Start = spans[index].Start
-		}
-		entryCount := len(joined.Entries) + int(spans[index].Count)
-		for len(buffered) < entryCount {
-			if byteCount >= maxBytes {
-				return joined, batchCount
+	for r.offsets = []int{0}; batchCount < len(r.batches); batchCount++ {
+		for _, span := range r.batches[batchCount].Spans {
+			remaining := &buffered[span.Partition]
+			for offset := range uint64(span.Count) {
+				if len(*remaining) == 0 && byteCount < maxBytes {
+					*remaining = source(span.Partition, span.Start+offset).GetEntries()
+				}
+				if len(*remaining) == 0 {
+					return batchCount
+				}
+				entry := (*remaining)[0]
+				r.entries, *remaining, byteCount = append(r.entries, entry), (*remaining)[1:], byteCount+len(entry)
 			}
-			next, _ := local.AwaitChunk(ctx, clusterpb.StreamRequest_KIND_ENTRIES, joined.Start+uint64(len(buffered)))
-			if next == nil {
-				return joined, batchCount
-			}
-			buffered, byteCount = append(buffered, next.Entries...), byteCount+countBytes(next)
 		}
-		joined.Entries = buffered[:entryCount]
+		r.offsets = append(r.offsets, len(r.entries))
 	}
-	return joined, batchCount
+	return batchCount
 }

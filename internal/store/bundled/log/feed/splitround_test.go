@@ -2,6 +2,7 @@ package feed
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -27,6 +28,8 @@ type memoryLog struct {
 	batches, entries [][]byte
 	version, history uint64
 	batchReadCount   atomic.Int64
+	// maxChunkEntries, unless zero, is the number of queue entries in a chunk.
+	maxChunkEntries uint64
 }
 
 // addBatch appends batch, whose first version is 1, and its entries.
@@ -53,15 +56,15 @@ func (l *memoryLog) GetHistory() (uint64, error)                { return l.histo
 func (l *memoryLog) GetEnd(clusterpb.StreamRequest_Kind) uint64 { return uint64(len(l.batches)) }
 
 func (l *memoryLog) AwaitChunk(_ context.Context, kind clusterpb.StreamRequest_Kind, position uint64) (*pb.Chunk, error) {
-	elements := l.entries
+	elements, maxCount := l.entries, cmp.Or(l.maxChunkEntries, 64)
 	if kind == clusterpb.StreamRequest_KIND_BATCHES {
-		elements = l.batches
+		elements, maxCount = l.batches, 64
 		l.batchReadCount.Add(1)
 	}
 	if position >= uint64(len(elements)) {
 		return nil, nil
 	}
-	return &pb.Chunk{Start: position, Entries: slices.Clone(elements[position:min(position+64, uint64(len(elements)))])}, nil
+	return &pb.Chunk{Start: position, Entries: slices.Clone(elements[position:min(position+maxCount, uint64(len(elements)))])}, nil
 }
 
 // requireChanges checks that chunk has the changes within extents of each of its batches, which are split.
@@ -123,7 +126,7 @@ func TestSplitRoundHasAllChangesWithinExtents(t *testing.T) {
 			require.Len(t, shared.Entries, 24-int(position))
 			log.requireChanges(t, shared, extents)
 
-			private, err := source.splitter.splitBacklog(t.Context(), log, position, extents)
+			private, err := source.splitter.splitBacklog(t.Context(), log, position, 24, extents)
 			require.NoError(t, err)
 			log.requireChanges(t, private, extents)
 		}
@@ -147,6 +150,43 @@ func TestRoundIsMadeOnceAndOnlyForItsHistory(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, chunk.Entries, 1)
 		log.requireChanges(t, chunk, shards)
+	})
+}
+
+func TestStreamThatIsAheadRestartsTheRoundsOnlyOfAMinority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const aheadPosition = 2 * maxSkippedBatches
+		shards, log := newExtents("key/b"), drawLog(aheadPosition+1, 2)
+		for streamCount, expectedEnd := range map[int]uint64{3: 64, 4: aheadPosition + 1} {
+			source := newSplittingFeed(t, shards)
+			for range streamCount {
+				source.splitter.addStream()
+			}
+			for _, position := range []uint64{0, 0, aheadPosition} {
+				chunk, err := source.splitter.awaitChunk(t.Context(), log, position, shards)
+				require.NoError(t, err)
+				require.Equal(t, position, chunk.Start)
+				log.requireChanges(t, chunk, shards)
+			}
+			require.Equal(t, expectedEnd, source.splitter.end, "%d streams", streamCount)
+		}
+	})
+}
+
+func TestRoundOfLargeClusterIsSpreadOverItsInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const streamCount = 99
+		shards, log := newExtents("key/b"), drawLog(1, 2)
+		source, start := newSplittingFeed(t, shards), time.Now()
+		source.cluster.GetTopology().Processes = make([]*clusterpb.Process, streamCount)
+		for range streamCount {
+			source.splitter.addStream()
+		}
+		for index := range streamCount {
+			_, err := source.splitter.awaitChunk(t.Context(), log, 0, shards)
+			require.NoError(t, err)
+			require.Equal(t, time.Duration(index)*300*time.Microsecond, time.Since(start))
+		}
 	})
 }
 

@@ -27,6 +27,8 @@ const (
 	forwardTimeout = 80 * time.Millisecond
 	// planInterval separates two reviews of the sources.
 	planInterval = 250 * time.Millisecond
+	// forwardHoldDuration bridges the time in which a new source measures the rate of changes, and the rounds of a backlog.
+	forwardHoldDuration = 2 * rateWindow
 )
 
 var errForwardTimeout = errors.New("the forwarded changes are late")
@@ -36,8 +38,6 @@ type Delivery struct {
 	Batches []pb.Batch
 	// changes is nil, or has the changes within extents of each split batch at its index.
 	changes []store.Changes
-	// entries is nil, or has the entries of partition 0 of the batches, reduced for extents.
-	entries *pb.Chunk
 	extents topology.ExtentSet
 }
 
@@ -47,9 +47,11 @@ type StorageReader struct {
 	feed *Feed
 	// position is that of the next delivery.
 	position uint64
-	// shouldForward is the field of the last delivered chunk.
-	shouldForward bool
-	excluded      exclusions
+	// forwardEnd is forwardHoldDuration after the delivery of the last chunk with ShouldForward.
+	forwardEnd time.Time
+	excluded   exclusions
+	// source belongs to the goroutine of receiveFromLog while the streams are open.
+	source storageSource
 
 	// plan divides extents, and was last reviewed at planTime.
 	extents  topology.ExtentSet
@@ -106,7 +108,9 @@ func (s *StorageReader) ReadDelivery(ctx context.Context, extents topology.Exten
 		}
 		if s.addPeerChanges(ctx, &delivery, received.arrivalTime) {
 			s.position += uint64(len(delivery.Batches))
-			s.shouldForward = received.chunk.ShouldForward
+			if received.chunk.ShouldForward {
+				s.forwardEnd = time.Now().Add(forwardHoldDuration)
+			}
 			return delivery, nil
 		}
 		s.Close()
@@ -129,7 +133,7 @@ func (s *StorageReader) updateStreams(ctx context.Context, extents topology.Exte
 		return
 	}
 	plan := sourcePlan{fromLog: extents}
-	if s.shouldForward {
+	if time.Now().Before(s.forwardEnd) {
 		plan = planSources(s.feed.cluster.GetView(), extents, s.excluded.isExcluded)
 	}
 	if s.planTime = time.Now(); isOpen && plan.equals(&s.plan) {
@@ -139,7 +143,7 @@ func (s *StorageReader) updateStreams(ctx context.Context, extents topology.Exte
 	ctx, s.stop = context.WithCancel(ctx)
 	s.extents, s.plan, s.logChunks = extents, plan, make(chan logChunk, maxReceivedChunks)
 	position := s.position
-	s.receivers.Go(func() { s.feed.receiveFromLog(ctx, position, plan.fromLog, s.logChunks) })
+	s.receivers.Go(func() { s.feed.receiveFromLog(ctx, &s.source, position, plan.fromLog, s.logChunks) })
 	for _, source := range plan.fromPeers {
 		peer := &peerStream{peerSource: source, chunks: make(chan chunkResult, maxReceivedChunks)}
 		s.peers = append(s.peers, peer)
@@ -148,11 +152,13 @@ func (s *StorageReader) updateStreams(ctx context.Context, extents topology.Exte
 }
 
 // receiveFromLog sends the chunks from position to results and to the forwarder, until an error or the end of ctx.
-func (f *Feed) receiveFromLog(ctx context.Context, position uint64, extents topology.ExtentSet, results chan<- logChunk) {
+func (f *Feed) receiveFromLog(
+	ctx context.Context, source *storageSource, position uint64, extents topology.ExtentSet, results chan<- logChunk,
+) {
 	reader := f.NewBatchReader(position)
 	defer reader.Close()
-	reader.request.IsJoined, reader.request.AcceptsShards, reader.request.Extents = true, true, extents
-	reader.pacer = f.newPacer()
+	reader.request.AcceptsShards, reader.request.Extents = true, extents
+	reader.pacer, reader.storageSource = f.newPacer(), source
 	for received := (logChunk{}); received.err == nil; {
 		if received.chunk, received.err = reader.readChunk(ctx); received.err == nil {
 			received.batches, received.err = parseBatches(received.chunk)
@@ -170,9 +176,6 @@ func (f *Feed) receiveFromLog(ctx context.Context, position uint64, extents topo
 
 // addLogChanges adds the content of chunk to delivery, which has its batches.
 func (s *StorageReader) addLogChanges(delivery *Delivery, chunk *pb.Chunk) error {
-	if len(s.peers) == 0 {
-		delivery.entries = chunk.Joined
-	}
 	decoders, err := newShardDecoders(chunk, s.plan.fromLog)
 	for index := 0; index < len(delivery.Batches) && err == nil; index++ {
 		if batch := &delivery.Batches[index]; isSplit(batch) {
@@ -207,7 +210,7 @@ func (s *StorageReader) addPeerChanges(ctx context.Context, delivery *Delivery, 
 	if len(s.peers) == 0 {
 		return true
 	}
-	timeout := forwardTimeout + 2*getRoundInterval(s.feed.cluster.GetTopology()) - time.Since(arrivalTime)
+	timeout := forwardTimeout + 2*topology.GetRoundInterval(s.feed.cluster.GetTopology()) - time.Since(arrivalTime)
 	// After a pause of this process, the peers' chunks are still in the sockets.
 	ctx, cancel := context.WithTimeoutCause(ctx, max(timeout, deliveryInterval/2), errForwardTimeout)
 	defer cancel()

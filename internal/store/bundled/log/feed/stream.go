@@ -12,6 +12,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/log/partition"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wire"
@@ -86,22 +87,28 @@ func (f *Feed) ServeStream(conn *wire.Conn, frame wire.Frame) error {
 	if err != nil {
 		return err
 	}
-	if request.IsJoined {
-		serveUntilClosed(conn, frame, func() error { return f.sendStorageChunks(conn, &request, local) })
-		return nil
+	serveUntilClosed(conn, frame, func() error { return f.sendChunks(conn, &request, local) })
+	return nil
+}
+
+// awaitNextChunk returns the chunk of a stream at position and its end, or nil if it is time for a heartbeat.
+func (f *Feed) awaitNextChunk(
+	ctx context.Context, request *clusterpb.StreamRequest, local *partition.Replica, router *entryRouter, position uint64,
+) (chunk *pb.Chunk, end uint64, err error) {
+	switch {
+	case request.Kind == clusterpb.StreamRequest_KIND_RECORDS:
+		return local.AwaitRecords(ctx, position)
+	case request.AcceptsShards && f.cluster.GetTopology() != nil:
+		chunk, err = f.splitter.awaitChunk(ctx, local, position, request.Extents)
+	default:
+		chunk, err = local.AwaitChunk(ctx, request.Kind, position)
 	}
-	router := entryRouter{feed: f, extents: request.Extents}
-	return f.sendChunks(conn, &request, local, func(ctx context.Context, position uint64) (*pb.Chunk, error) {
-		chunk, err := local.AwaitChunk(ctx, request.Kind, position)
-		switch {
-		case chunk == nil:
-			return nil, err
-		case request.Kind == clusterpb.StreamRequest_KIND_ENTRIES:
-			return chunk, router.routeChunk(chunk)
-		default:
-			return chunk, summarizeChunk(request.Kind, chunk)
-		}
-	})
+	if err == nil && chunk != nil && request.Kind == clusterpb.StreamRequest_KIND_ENTRIES {
+		err = router.routeChunk(chunk)
+	} else if err == nil {
+		err = summarizeChunk(request.Kind, chunk)
+	}
+	return chunk, position + uint64(len(chunk.GetEntries())), err
 }
 
 // serveUntilClosed answers frame with the result of send, and returns once conn has closed.
@@ -118,22 +125,28 @@ func serveUntilClosed(conn *wire.Conn, frame wire.Frame, send func() error) {
 	}
 }
 
-// sendChunks sends the results of awaitChunk, or a heartbeat for nil, and returns the error that ends the stream.
-func (f *Feed) sendChunks(
-	conn *wire.Conn, request *clusterpb.StreamRequest, local *partition.Replica,
-	awaitChunk func(ctx context.Context, position uint64) (*pb.Chunk, error),
-) error {
+// sendChunks sends the chunks that request asks for, and heartbeats. It returns the error that ends the stream.
+func (f *Feed) sendChunks(conn *wire.Conn, request *clusterpb.StreamRequest, local *partition.Replica) error {
+	if request.AcceptsShards {
+		defer f.splitter.addStream()()
+	}
+	router := &entryRouter{feed: f, extents: request.Extents}
+	var sendTime time.Time
 	for position := request.Start; ; {
-		chunk, err := awaitChunk(conn.Context(), position)
+		chunk, end, err := f.awaitNextChunk(conn.Context(), request, local, router, position)
+		isHeartbeat := chunk == nil
 		switch {
 		case err != nil:
 			return err
 		case chunk != nil:
-			position += uint64(len(chunk.Entries))
-			if request.Kind != clusterpb.StreamRequest_KIND_SUMMARIES {
+			position = end
+			if request.Kind != clusterpb.StreamRequest_KIND_SUMMARIES && request.Kind != clusterpb.StreamRequest_KIND_RECORDS {
 				chunk.Times, chunk.Committed = nil, nil
 			}
 		case local.WasCurrentWithin(maxSourceStaleness):
+			if request.AcceptsShards && time.Since(sendTime) < topology.GetMinHeartbeatInterval(f.cluster.GetTopology()) {
+				continue
+			}
 			chunk = &pb.Chunk{Partition: request.Partition, Start: position}
 		default:
 			if !local.IsReplaying() {
@@ -142,15 +155,16 @@ func (f *Feed) sendChunks(
 			}
 			return waitlist.ErrTimeout
 		}
-		if request.Kind == clusterpb.StreamRequest_KIND_ENTRIES || chunk.Joined != nil {
+		if request.Kind == clusterpb.StreamRequest_KIND_ENTRIES {
 			conn.SendCompressed(wire.Frame{Type: wire.TypeReply}, chunk)
 		} else {
 			conn.Send(wire.Frame{Type: wire.TypeReply}, chunk)
 		}
+		sendTime = time.Now()
 		if err := conn.WaitWritable(f.ctx); err != nil {
 			return err
 		}
-		if len(chunk.Entries) > 0 && local.GetEnd(request.Kind) <= position {
+		if !isHeartbeat && local.GetEnd(request.Kind) <= position {
 			time.Sleep(min(time.Duration(request.Interval)*time.Microsecond, maxEntryInterval))
 		}
 	}

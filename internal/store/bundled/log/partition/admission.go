@@ -74,9 +74,10 @@ func examineStores(view *membership.View) *Admission {
 	a := &Admission{}
 	a.delays[flow.Misses] = getMedianDelay(view, (*clusterpb.Report).GetMissDelay)
 	a.delays[flow.ClusterCPU] = getMedianDelay(view, (*clusterpb.Report).GetCpuDelay)
+	streamDelay := topology.GetStreamAllowance(view.Topology)
 	for _, shard := range view.Topology.Shards {
 		bestLag, lag := getLags(view, shard)
-		a.delays[flow.Apply] = max(a.delays[flow.Apply], bestLag)
+		a.delays[flow.Apply] = max(a.delays[flow.Apply], bestLag-streamDelay)
 		if lag > maxStorageLag {
 			a.TransactionRefusal = txn.ErrOverloaded.Withf(
 				"storage is %s behind the log, limit is %s; the request was not enqueued",
@@ -94,6 +95,9 @@ func examineStores(view *membership.View) *Admission {
 		}
 	}
 	a.deleteRefusal = a.TransactionRefusal
+	if !hasFullDisk(view) {
+		return a
+	}
 	for _, placement := range append(topology.GetShardPlacements(view.Topology),
 		view.Topology.Partitions[0].Placement) {
 		if full := findBlockingMembers(view, placement, (*clusterpb.Report).GetIsDiskFull); full != nil {
@@ -113,6 +117,15 @@ func examineStores(view *membership.View) *Admission {
 	return a
 }
 
+func hasFullDisk(view *membership.View) bool {
+	for _, report := range view.Reports {
+		if report.GetIsDiskFull() || report.GetIsDiskExhausted() {
+			return true
+		}
+	}
+	return false
+}
+
 // findBlockingMembers returns the members of placement whose reports satisfy isBlocked, or nil if the
 // others are a majority.
 func findBlockingMembers(
@@ -120,9 +133,12 @@ func findBlockingMembers(
 	placement *clusterpb.Placement,
 	isBlocked func(*clusterpb.Report) bool,
 ) []string {
-	blocked := slices.DeleteFunc(slices.Clone(placement.Members), func(name string) bool {
-		return !isBlocked(view.Reports[name])
-	})
+	var blocked []string
+	for _, name := range placement.Members {
+		if isBlocked(view.Reports[name]) {
+			blocked = append(blocked, name)
+		}
+	}
 	if len(placement.Members)-len(blocked) >= topology.GetQuorum(view.Topology) {
 		return nil
 	}

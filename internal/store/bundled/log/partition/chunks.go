@@ -2,11 +2,14 @@ package partition
 
 import (
 	"context"
+	"math"
+	"sort"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/consensus"
 	"github.com/seqkv/seqkv/internal/store/bundled/waitlist"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -35,11 +38,12 @@ func (r *Replica) GetEnd(kind clusterpb.StreamRequest_Kind) uint64 {
 }
 
 // AwaitChunk is readChunk, but waits up to timing.CommitHeartbeatInterval for the element at position.
-func (r *Replica) AwaitChunk(
-	ctx context.Context,
-	kind clusterpb.StreamRequest_Kind,
-	position uint64,
-) (*pb.Chunk, error) {
+func (r *Replica) AwaitChunk(ctx context.Context, kind clusterpb.StreamRequest_Kind, position uint64) (*pb.Chunk, error) {
+	return r.AwaitChunkBefore(ctx, kind, position, math.MaxUint64)
+}
+
+// AwaitChunkBefore is AwaitChunk, but reads no record that starts at or after end, which must be above position.
+func (r *Replica) AwaitChunkBefore(ctx context.Context, kind clusterpb.StreamRequest_Kind, position, end uint64) (*pb.Chunk, error) {
 	index := r.getIndex(kind)
 	if err := index.published.WaitFor(ctx, position+1, timing.CommitHeartbeatInterval); err != nil {
 		if waitlist.IsTimeout(err) {
@@ -47,28 +51,33 @@ func (r *Replica) AwaitChunk(
 		}
 		return nil, err
 	}
-	return r.readChunk(index, position)
+	if kind == clusterpb.StreamRequest_KIND_BATCHES {
+		if err := r.checkBatchesVerified(); err != nil {
+			return nil, err
+		}
+	}
+	return r.readChunkBefore(index, position, end)
 }
 
-// readChunk returns the elements of index from position, which alias the log, or nil if there are
-// none yet.
-func (r *Replica) readChunk(index *recordIndex, position uint64) (*pb.Chunk, error) {
+// readRecords returns the records that hold one chunk of index from position and start before end, or none if there are none yet.
+func (r *Replica) readRecords(index *recordIndex, position, end uint64) ([]recordRef, []consensus.Entry, error) {
 	r.mutex.Lock()
 	start, refs, err := index.start, index.findChunk(position), r.checkHistory()
 	r.mutex.Unlock()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if position < start {
-		return nil, txn.ErrTruncated.Withf(
+		return nil, nil, txn.ErrTruncated.Withf(
 			"position %d of partition %d was truncated, the first is %d",
 			position,
 			r.partition,
 			start,
 		)
 	}
+	refs = refs[:sort.Search(len(refs), func(offset int) bool { return refs[offset].start >= end })]
 	if len(refs) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	logIndexes := make([]uint64, 0, 8)
 	for _, ref := range refs {
@@ -76,9 +85,22 @@ func (r *Replica) readChunk(index *recordIndex, position uint64) (*pb.Chunk, err
 	}
 	entries, err := r.Log.ReadLeadingEntries(logIndexes, maxChunkReadDuration)
 	if err != nil {
+		return nil, nil, err
+	}
+	return refs[:len(entries)], entries, nil
+}
+
+// readChunk returns the elements of index from position, which alias the log, or nil if there are
+// none yet.
+func (r *Replica) readChunk(index *recordIndex, position uint64) (*pb.Chunk, error) {
+	return r.readChunkBefore(index, position, math.MaxUint64)
+}
+
+func (r *Replica) readChunkBefore(index *recordIndex, position, end uint64) (*pb.Chunk, error) {
+	refs, entries, err := r.readRecords(index, position, end)
+	if len(refs) == 0 {
 		return nil, err
 	}
-	refs = refs[:len(entries)]
 	builder := r.newChunkBuilder(position, refs[len(refs)-1].end)
 	for offset, ref := range refs {
 		data, err := r.expandRecord(ref.logIndex, entries[offset].Data)

@@ -53,6 +53,10 @@ func (b *block) isFull() bool {
 	return len(b.data) >= maxBlockBytes || len(b.callbacks) >= store.MaxChunkEntries
 }
 
+func (b *block) getAge(now time.Time) time.Duration {
+	return timing.RequestTimeout - b.deadline.Sub(now)
+}
+
 // Enqueuer coalesces the entries of this process into records. It has no goroutine.
 type Enqueuer struct {
 	// Large entries have their own queue, because the others may pass them.
@@ -66,7 +70,10 @@ type Enqueuer struct {
 	waiting                      []*block
 	inFlightCount, inFlightBytes int
 	pacer                        flow.Pacer
-	isTimerRunning               bool
+	rounds                       roundSchedule
+	// timer sends the blocks that are due. It fires, or has fired, at timerTime.
+	timer     *time.Timer
+	timerTime time.Time
 	// maxPendingBytes applies to each of these.
 	pendingBytes, largePendingBytes int
 	// The entry count of the last block sent predicts that of the next.
@@ -97,6 +104,11 @@ func NewEnqueuer(
 		pacer:           flow.Pacer{MinInterval: minBlockInterval, MaxInterval: maxBlockInterval, InFlightCount: pacedBlockCount},
 	}
 	e.admission.Store(&Admission{})
+	e.timer = time.AfterFunc(maxBlockInterval, func() {
+		e.mutex.Lock()
+		e.sendAndUnlock()
+	})
+	e.timer.Stop()
 	return e
 }
 
@@ -191,10 +203,13 @@ func (e *Enqueuer) appendEntry(entry txn.Entry, done func(error)) *block {
 	return open
 }
 
-// isDue reports whether next may be sent. If only time is missing, it starts the timer. It requires e.mutex.
-func (e *Enqueuer) isDue(next *block, now time.Time) bool {
+// isDue reports whether next may be sent. If only time is missing, it starts the timer. maxAdvance is zero unless a read
+// round is being sent, with which next may leave that much earlier. It requires e.mutex.
+func (e *Enqueuer) isDue(next *block, now time.Time, maxAdvance time.Duration) bool {
+	roundInterval := e.rounds.getInterval(next, now)
+	e.pacer.MinInterval = max(minBlockInterval, roundInterval)
 	switch {
-	case e.inFlightCount == 0:
+	case e.inFlightCount == 0 && roundInterval == 0:
 		return true
 	case e.inFlightBytes+len(next.data) > maxInFlightBytes:
 		return false
@@ -204,28 +219,32 @@ func (e *Enqueuer) isDue(next *block, now time.Time) bool {
 		return false
 	}
 	delay := e.pacer.RequestSend(now)
-	if delay > 0 && !e.isTimerRunning {
-		e.isTimerRunning = true
-		time.AfterFunc(delay, func() {
-			e.mutex.Lock()
-			e.isTimerRunning = false
-			e.sendAndUnlock()
-		})
+	if maxAdvance > 0 && delay <= maxAdvance {
+		return true
+	} else if roundInterval > 0 {
+		delay = max(delay, e.rounds.getDelay(next, now))
+	}
+	if dueTime := now.Add(delay); delay > 0 && (!e.timerTime.After(now) || dueTime.Before(e.timerTime)) {
+		e.timerTime = dueTime
+		e.timer.Reset(delay)
 	}
 	return delay == 0
 }
 
 // sendAndUnlock sends the blocks that are due and releases e.mutex.
-func (e *Enqueuer) sendAndUnlock() {
+func (e *Enqueuer) sendAndUnlock() { e.sendWithinAndUnlock(0) }
+
+// sendWithinAndUnlock is sendAndUnlock with the maxAdvance of isDue.
+func (e *Enqueuer) sendWithinAndUnlock(maxAdvance time.Duration) {
 	e.releaseBulkEntries()
 	var sendable []*block
 	now := time.Now()
-	for len(e.waiting) > 0 && e.isDue(e.waiting[0], now) {
+	for len(e.waiting) > 0 && e.isDue(e.waiting[0], now, maxAdvance) {
 		next := e.waiting[0]
 		e.waiting[0], e.waiting = nil, e.waiting[1:]
 		e.inFlightCount, e.inFlightBytes = e.inFlightCount+1, e.inFlightBytes+len(next.data)
 		e.pacer.ObserveSend(now)
-		e.meter.ObserveDeparture(now, timing.RequestTimeout-next.deadline.Sub(now), len(e.waiting) > 0)
+		e.meter.ObserveDeparture(now, next.getAge(now), len(e.waiting) > 0)
 		e.lastCount = len(next.callbacks)
 		sendable = append(sendable, next)
 	}

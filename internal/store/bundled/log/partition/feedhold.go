@@ -28,11 +28,17 @@ type FeedRetention struct {
 	hasMarker, hasMarkerFailed bool
 }
 
-// feedHold is the log that a replica keeps for change feeds: what released does not cover, up to limit.
-// The zero value keeps nothing.
+// feedHold is the log that a replica keeps for change feeds: what released does not cover, up to limit, and for the other
+// cluster of a pair what peerReleased does not cover, up to peerLimit. The zero value keeps nothing.
 type feedHold struct {
-	released *pb.State
-	limit    logSize
+	released, peerReleased *pb.State
+	limit, peerLimit       logSize
+}
+
+// keeps reports whether the log before next is kept, if it begins size before its end.
+func (h feedHold) keeps(size logSize, next *truncationPoint, partition uint32) bool {
+	return (!size.exceeds(h.limit) && !next.isCoveredBy(h.released, partition)) ||
+		(!size.exceeds(h.peerLimit) && !next.isCoveredBy(h.peerReleased, partition))
 }
 
 // BeginFeed lifts store.IdleFeedBytes on every store process, until Duration after end is called.
@@ -90,8 +96,12 @@ func (f *FeedRetention) updateHold(
 	}
 	markIndex = findMark(marks, math.MaxUint64, now.Add(-f.Duration))
 	if sequence, hasPeer := store.FindPeerSequence(state); hasPeer {
-		markIndex = min(markIndex, findMark(marks, sequence, now))
-	} else if !f.isHolding(now) {
+		peerIndex := findMark(marks, max(sequence, f.releasedSequence.Load()), now)
+		if markIndex, hold.peerLimit = min(markIndex, peerIndex), limit.divide(replicaCount); peerIndex >= 0 {
+			hold.peerReleased = marks[peerIndex].state
+		}
+	}
+	if !f.isHolding(now) {
 		limit.byteCount = min(limit.byteCount, store.IdleFeedBytes)
 	}
 	hold.limit = limit.divide(replicaCount)

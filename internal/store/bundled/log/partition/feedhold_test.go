@@ -42,8 +42,12 @@ func TestLogIsKeptForAStandbyBeyondTheRetention(t *testing.T) {
 	}
 	state := &pb.State{Replication: &pb.Replication{Peer: &pb.PeerCluster{}, Position: &pb.ReplicationPosition{Sequence: 4}}}
 	hold, _ := retention.updateHold(&membership.View{}, state, marks, logSize{byteCount: limitBytes}, 1)
-	require.EqualValues(t, limitBytes, hold.limit.byteCount)
-	require.EqualValues(t, 4, hold.released.Sequence)
+	getPoint := func(sequence uint64) *truncationPoint {
+		return &truncationPoint{snapshot: &clusterpb.Snapshot{State: &pb.State{Sequence: sequence}}}
+	}
+	require.True(t, hold.keeps(logSize{byteCount: limitBytes}, getPoint(5), 0))
+	require.False(t, hold.keeps(logSize{byteCount: limitBytes + 1}, getPoint(5), 0))
+	require.False(t, hold.keeps(logSize{byteCount: limitBytes}, getPoint(4), 0))
 	state.Replication.Peer = nil
 	hold, _ = retention.updateHold(&membership.View{}, state, marks, logSize{byteCount: limitBytes}, 1)
 	require.EqualValues(t, 9, hold.released.Sequence)

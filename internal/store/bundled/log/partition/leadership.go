@@ -32,7 +32,7 @@ func newLeaderPolicy(partition uint32, now time.Time) *leaderPolicy {
 // describeHolder accepts a nil report.
 func describeHolder(report *clusterpb.Report) health.Candidate {
 	return health.Candidate{
-		Name: report.GetName(), Delay: membership.GetDelay(report),
+		Name: report.GetName(), Delay: membership.GetDelay(report), MedianDelay: membership.GetMedianDelay(report),
 		CPUShares: health.CPUShares{Recent: report.GetCpuShare(), Sustained: report.GetSustainedCpuShare()},
 	}
 }
@@ -41,7 +41,7 @@ func describeHolder(report *clusterpb.Report) health.Candidate {
 // trips than the leader is in its best.
 func describeCandidate(report *clusterpb.Report) health.Candidate {
 	candidate := describeHolder(report)
-	candidate.QueueDelay = membership.GetMedianDelay(report) - candidate.Delay
+	candidate.QueueDelay = candidate.MedianDelay - candidate.Delay
 	candidate.Delay += candidate.QueueDelay
 	switch {
 	case !membership.IsReady(report):

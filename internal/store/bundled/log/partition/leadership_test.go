@@ -162,13 +162,32 @@ func TestLeadershipFollowsCPUShare(t *testing.T) {
 		expected string
 	}{
 		"throttled":         {[]uint32{30, 70, 100}, "c"},
-		"disadvantaged":     {[]uint32{65, 88, 40}, "b"},
 		"all are throttled": {[]uint32{30, 35, 33}, "a"},
 		"small difference":  {[]uint32{85, 100, 100}, "a"},
 		"previous release":  {[]uint32{30, 0, 0}, "a"},
 	} {
 		c := newPolicyCluster(0)
 		c.setCPUShares(test.shares...)
+		c.runFor(3*time.Second, nil)
+		require.Equal(t, test.expected, c.leader, name)
+		require.Zero(t, c.runFor(time.Hour, nil), name)
+	}
+}
+
+func TestStealTimeMovesTheLeadershipOnlyIfItDelaysTheLeader(t *testing.T) {
+	for name, test := range map[string]struct {
+		share       uint32
+		medianDelay time.Duration
+		expected    string
+	}{
+		"steal time and delay":        {45, slowDelay, "b"},
+		"steal time alone":            {45, 2 * fastDelay, "a"},
+		"overload with uneven shares": {61, slowDelay, "a"},
+	} {
+		c := newPolicyCluster(0)
+		c.setCPUShares(100, 100, 100)
+		c.reports["a"].SustainedCpuShare, c.reports["a"].MedianDelay = test.share, test.medianDelay.Microseconds()
+		c.reports["b"].SustainedCpuShare, c.reports["c"].SustainedCpuShare = 88, 40
 		c.runFor(3*time.Second, nil)
 		require.Equal(t, test.expected, c.leader, name)
 		require.Zero(t, c.runFor(time.Hour, nil), name)
@@ -189,10 +208,15 @@ func TestLeadershipDoesNotAlternateBetweenThrottledAndDelayedProcesses(t *testin
 func TestMovesBecomeRareIfTheBestCPUShareKeepsMoving(t *testing.T) {
 	c, transferCount := newPolicyCluster(0), 0
 	for round := range 360 {
-		c.setCPUShares(70, 70, 70)
-		c.reports[policyMembers[round%len(policyMembers)]].SustainedCpuShare = 100
+		c.setCPUShares(50, 50, 50)
+		for _, report := range c.reports {
+			report.MedianDelay = slowDelay.Microseconds()
+		}
+		best := c.reports[policyMembers[round%len(policyMembers)]]
+		best.SustainedCpuShare, best.MedianDelay = 100, 0
 		transferCount += c.runFor(10*time.Second, nil)
 	}
+	require.Positive(t, transferCount)
 	require.LessOrEqual(t, transferCount, 30)
 
 	c.setCPUShares(100, 100, 100)

@@ -39,11 +39,14 @@ func (r *Replica) verifyCommitLog(ctx context.Context, view *membership.View, te
 		// The repetition of a topology changes nothing, and every release can read it.
 		return r.commitFirstRecord(ctx, newMessageRecord(recordTopology, end.Topology), term)
 	}
-	var position *clusterpb.StoredPosition
+	var logEnd, position *clusterpb.StoredPosition
 	logVersion := end.State.Version
 	err := r.excludeIncompleteBatches(end.State, view)
 	if err == nil {
-		position, err = selectLastPosition(r.GetStart(clusterpb.StreamRequest_KIND_BATCHES), end.State, view)
+		logEnd, err = r.readLogEnd(end.State)
+	}
+	if err == nil {
+		position, err = selectLastPosition(r.GetStart(clusterpb.StreamRequest_KIND_BATCHES), logEnd, end.State, view)
 	}
 	if err != nil {
 		if previous := r.obstacle.Swap(new(err.Error())); previous == nil || *previous != err.Error() {
@@ -51,7 +54,7 @@ func (r *Replica) verifyCommitLog(ctx context.Context, view *membership.View, te
 		}
 		return nil
 	}
-	batch := newRecoveryBatch(end, position, view, known, r.config.Clock.Now())
+	batch := newRecoveryBatch(end, position, position != logEnd, view, known, r.config.Clock.Now())
 	slog.Warn("forced recovery: starting a new history", "log_version", logVersion,
 		"last_kept_version", position.Version, "base_version", batch.LastVersion)
 	return r.commitFirstRecord(ctx, newMessageRecord(recordRecovery, batch), term)
@@ -97,9 +100,28 @@ func isBehindStores(end *clusterpb.Snapshot, view *membership.View, known *pb.St
 	return known.GetSequence() > end.State.Sequence || known.GetUpdateCount() > end.State.UpdateCount
 }
 
+// readLogEnd returns the position of the batch at which state ends. Its epoch is an upper bound if that is truncated.
+func (r *Replica) readLogEnd(state *pb.State) (*clusterpb.StoredPosition, error) {
+	end := &clusterpb.StoredPosition{Sequence: state.Sequence, Version: state.Version, Horizon: state.Horizon, Epoch: state.Epoch}
+	if state.Sequence <= r.GetStart(clusterpb.StreamRequest_KIND_BATCHES) {
+		return end, nil
+	}
+	chunk, err := r.readChunk(&r.batches, state.Sequence-1)
+	if chunk == nil {
+		return end, err
+	}
+	batch := &pb.Batch{}
+	err = batch.UnmarshalVTUnsafe(chunk.Entries[0])
+	end.Epoch = batch.Epoch
+	return end, err
+}
+
 // selectLastPosition returns the last batch that the new history keeps, if the log has those after logStart through
-// state. It returns an error, for the operator, instead of a position that discards a batch that a running store has.
-func selectLastPosition(logStart uint64, state *pb.State, view *membership.View) (*clusterpb.StoredPosition, error) {
+// logEnd, at which state ends. It returns an error, for the operator, instead of a position that discards a batch that a
+// running store has.
+func selectLastPosition(
+	logStart uint64, logEnd *clusterpb.StoredPosition, state *pb.State, view *membership.View,
+) (*clusterpb.StoredPosition, error) {
 	positions, err := collectPositions(logStart, state, view)
 	if err != nil {
 		return nil, err
@@ -120,8 +142,11 @@ func selectLastPosition(logStart uint64, state *pb.State, view *membership.View)
 			"and any that is lost with an empty --data-dir", topology.GetHolders(incomplete[index].Placement))
 	}
 	// Without the log, a batch is complete only if every shard has a copy that ends with it.
-	selected := &clusterpb.StoredPosition{Sequence: state.Sequence, Version: state.Version, Horizon: state.Horizon}
-	names := slices.Sorted(maps.Keys(positions))
+	selected, names := logEnd, slices.Sorted(maps.Keys(positions))
+	// The log lacks every batch of a later epoch. If it has as many, its last ones were never committed.
+	hasLaterEpoch := func(position *clusterpb.StoredPosition) bool {
+		return selected == logEnd && position.Epoch > logEnd.Epoch
+	}
 	for _, name := range names {
 		candidate := positions[name]
 		isEqual := func(other *clusterpb.StoredPosition) bool {
@@ -129,22 +154,24 @@ func selectLastPosition(logStart uint64, state *pb.State, view *membership.View)
 		}
 		// Storage does not record whether a restore has ended.
 		mayBePartial := state.Restoring || (state.Version == 0 && candidate.RestoreTime != 0)
-		if candidate.Sequence > selected.Sequence && candidate.Version >= selected.Version && !mayBePartial &&
-			findShardWithout(isEqual, view.Topology.Shards) < 0 {
+		isLater := (candidate.Sequence > selected.Sequence && candidate.Version >= selected.Version) || hasLaterEpoch(candidate)
+		if isLater && !mayBePartial && findShardWithout(isEqual, view.Topology.Shards) < 0 {
 			selected = candidate
 		}
 	}
 	ahead := slices.DeleteFunc(names, func(name string) bool {
 		position := positions[name]
 		// Storage follows the log even without a copy.
-		return (position.Sequence <= selected.Sequence && position.Version <= selected.Version) ||
+		return (position.Sequence <= selected.Sequence && position.Version <= selected.Version && !hasLaterEpoch(position)) ||
 			!topology.MayHaveRows(view.Topology, name, position)
 	})
 	if len(ahead) == 0 {
 		return selected, nil
 	}
 	remedy := "stop these stores and empty their directories, which discards those commits"
-	isKept := func(position *clusterpb.StoredPosition) bool { return position.Sequence <= selected.Sequence }
+	isKept := func(position *clusterpb.StoredPosition) bool {
+		return position.Sequence <= selected.Sequence && !hasLaterEpoch(position)
+	}
 	if findShardWithout(isKept, view.Topology.Shards) >= 0 {
 		remedy = "restore a backup"
 	}
@@ -162,7 +189,8 @@ func collectPositions(
 	for name, report := range view.Reports {
 		if position := report.StoredPosition; position == nil || report.TopologyVersion > view.Topology.Version {
 			awaited = append(awaited, name)
-		} else if position.Sequence >= logStart && !store.IsDiscarded(state.Recovery, position.Sequence, position.Version) {
+		} else if position.Sequence >= logStart && !store.IsDiscarded(state.Recovery, position.Sequence, position.Version) &&
+			!store.IsDiscardedEpoch(state.Recovery, position.Epoch, position.Version) {
 			positions[name] = position
 		}
 	}
@@ -175,7 +203,8 @@ func collectPositions(
 
 // newRecoveryBatch returns the batch that follows position in a log that ends at end. known may be nil.
 func newRecoveryBatch(
-	end *clusterpb.Snapshot, position *clusterpb.StoredPosition, view *membership.View, known *pb.State, now int64,
+	end *clusterpb.Snapshot, position *clusterpb.StoredPosition, isFromStorage bool, view *membership.View,
+	known *pb.State, now int64,
 ) *pb.Batch {
 	layout := slices.MaxFunc([]*clusterpb.Topology{end.Topology, view.Topology}, func(left, right *clusterpb.Topology) int {
 		return cmp.Compare(left.Version, right.Version)
@@ -187,7 +216,10 @@ func newRecoveryBatch(
 	state.ClusterVersion = max(state.ClusterVersion, known.GetClusterVersion())
 	state.Holder, state.Standby, state.Restoring = nil, nil, true
 	state.Cursors = skipQueuedEntries(state, layout, view)
-	if position.Sequence > state.Sequence {
+	logEpoch := position.Epoch
+	if isFromStorage {
+		// Batches of the log that are now discarded may have expired keys.
+		logEpoch, state.ExpiredThrough = 0, 0
 		state.Sequence, state.Version, state.Horizon = position.Sequence, position.Version, position.Horizon
 		state.Cursors[0], state.BulkLoad = end.EntryCount, position.BulkLoad
 		// Storage does not record these bounds, nor the expiry clock.
@@ -203,6 +235,7 @@ func newRecoveryBatch(
 	}
 	state.Recovery = &pb.Recovery{
 		Sequence: state.Sequence, Version: state.Version, BaseVersion: batch.LastVersion, Previous: previous,
+		LogEpoch: logEpoch, IsFromStorage: isFromStorage,
 	}
 	batch.RecoverySnapshot = codec.Encode(&clusterpb.Snapshot{State: state, Topology: layout})
 	return batch
@@ -228,7 +261,9 @@ func (r *Replica) startHistory(batch *pb.Batch) error {
 	if err := codec.Decode("snapshot of a recovery", batch.RecoverySnapshot, snapshot); err != nil {
 		return err
 	}
-	if snapshot.State.Sequence != r.state.Sequence {
+	if snapshot.State.Recovery.GetIsFromStorage() {
+		r.batches.reset(snapshot.State.Sequence)
+	} else if snapshot.State.Sequence != r.state.Sequence {
 		r.batches.setEnd(snapshot.State.Sequence)
 	}
 	r.state, r.topology = snapshot.State, snapshot.Topology

@@ -38,6 +38,27 @@ func newStoppedView(sequences map[string]uint64) *membership.View {
 	return view
 }
 
+// selectPositionAfterBatch5 is selectLastPosition for a log with the batches 4 and 5, of epoch 1.
+func selectPositionAfterBatch5(view *membership.View) (*clusterpb.StoredPosition, error) {
+	logEnd := &clusterpb.StoredPosition{Sequence: 5, Version: 50, Epoch: 1}
+	return selectLastPosition(3, logEnd, &pb.State{Sequence: 5, Version: 50}, view)
+}
+
+func TestNewHistoryPrefersStorageOfLaterEpoch(t *testing.T) {
+	for _, sequence := range []uint64{4, 5} {
+		view := newStoppedView(map[string]uint64{"a": sequence, "b": 3, "c": sequence})
+		view.Reports["a"].StoredPosition.Epoch, view.Reports["c"].StoredPosition.Epoch = 2, 2
+		position, err := selectPositionAfterBatch5(view)
+		require.NoError(t, err)
+		require.Same(t, view.Reports["a"].StoredPosition, position)
+
+		view = newStoppedView(map[string]uint64{"a": sequence, "b": 3, "c": 3})
+		view.Reports["a"].StoredPosition.Epoch = 2
+		_, err = selectPositionAfterBatch5(view)
+		require.Regexp(t, `\["a"\].*stop these`, err.Error())
+	}
+}
+
 func TestNewHistoryDiscardsNothingThatRunningStoresHave(t *testing.T) {
 	for name, test := range map[string]struct {
 		sequences        map[string]uint64
@@ -52,7 +73,7 @@ func TestNewHistoryDiscardsNothingThatRunningStoresHave(t *testing.T) {
 		"a shard is stopped":      {map[string]uint64{"a": 5, "b": 5}, 0, `shard on stores \["c" "d"\]`},
 		"a copy predates the log": {map[string]uint64{"a": 5, "c": 2}, 0, `shard on stores \["c" "d"\]`},
 	} {
-		position, err := selectLastPosition(3, &pb.State{Sequence: 5, Version: 50}, newStoppedView(test.sequences))
+		position, err := selectPositionAfterBatch5(newStoppedView(test.sequences))
 		require.Equal(t, test.expectedSequence, position.GetSequence(), name)
 		if test.expectedError != "" {
 			require.Regexp(t, test.expectedError, err.Error(), name)
@@ -63,7 +84,7 @@ func TestNewHistoryDiscardsNothingThatRunningStoresHave(t *testing.T) {
 func TestNewHistoryAwaitsStorageThatStillRuns(t *testing.T) {
 	view := newStoppedView(map[string]uint64{"a": 5, "b": 5, "c": 5})
 	view.Reports["b"].StoredPosition = nil
-	_, err := selectLastPosition(3, &pb.State{Sequence: 5, Version: 50}, view)
+	_, err := selectPositionAfterBatch5(view)
 	require.ErrorContains(t, err, `stores ["b"] have not reported`)
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -74,8 +75,8 @@ func (p *proposer) Send(leader membership.Leader, data record, sendCount int, do
 	}
 }
 
-// ServePropose appends a record that a peer forwarded.
-func (s *Set) ServePropose(conn *wire.Conn, frame wire.Frame) error {
+// ServePropose appends a record that a peer forwarded. followsProbe says that frame has arrived together with a probe.
+func (s *Set) ServePropose(conn *wire.Conn, frame wire.Frame, followsProbe bool) error {
 	var request clusterpb.ProposeRequest
 	if err := conn.Parse(frame, &request); err != nil {
 		return err
@@ -96,19 +97,32 @@ func (s *Set) ServePropose(conn *wire.Conn, frame wire.Frame) error {
 		return err
 	}
 	copies := local.Log.NewCopies(request.Record, crc32.ChecksumIEEE([]byte(conn.Peer.Name)), request.Holders)
+	// No verdict waits for the reply to entries.
+	start, mayDelayReply := time.Now(), followsProbe && len(request.Record) >= recordHeaderBytes && record(request.Record).hasEntries()
 	err = local.propose(request.Record, expanded, copies, func(state *pb.State, err error) {
 		frame.Release()
 		result := &clusterpb.ProposeResult{State: state, Error: wire.EncodeError(err)}
 		if err == nil {
+			s.proposalCount.Add(1)
+			s.proposalNanoseconds.Add(int64(time.Since(start)))
 			isReferenced := func(address string) bool { return local.Log.IsReferenced(copies, address) }
 			result.RedundantHolders = slices.DeleteFunc(request.Holders, isReferenced)
 		}
-		conn.Reply(frame, result, nil)
+		if err == nil && mayDelayReply {
+			conn.SendWithin(wire.Frame{Type: wire.TypeReply, RequestID: frame.RequestID}, result, maxSharedReplyDelay)
+		} else {
+			conn.Reply(frame, result, nil)
+		}
 	})
 	if errors.Is(err, txn.ErrMalformed) {
 		return conn.ReportMalformed(frame, err)
 	}
 	return err
+}
+
+// TakeProposalDuration returns the mean time in which peers' records have committed since the previous call, or zero.
+func (s *Set) TakeProposalDuration() time.Duration {
+	return time.Duration(s.proposalNanoseconds.Swap(0) / max(s.proposalCount.Swap(0), 1))
 }
 
 // GetRelayedBytes returns what this process adds to its Report.EnqueuedBytes for the relays of hosts, which send no

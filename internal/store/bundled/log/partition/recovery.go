@@ -28,6 +28,8 @@ var errUnverified = txn.ErrUnavailable.Withf("the log is being compared with the
 type recoveryState struct {
 	// verifiedTerm is the term of the last applied record, or a later one in which this replica verified its log.
 	verifiedTerm atomic.Uint64
+	// observedTerm is that of the last ObserveLeader, which precedes the application of the entries that it commits.
+	observedTerm atomic.Uint64
 	// obstacle is ReplicaReport.RecoveryObstacle, or nil.
 	obstacle atomic.Pointer[string]
 	// abandonTime is when the replica last asked for the replacement of its partition, or nil. The request expires, so
@@ -57,6 +59,10 @@ func (s *recoveryState) checkVerified(term uint64) error {
 	}
 	return nil
 }
+
+// checkBatchesVerified returns errUnverified while the last batches can still be discarded. A forced recovery commits
+// the whole log, whose end may be that of a deposed leader, before it compares that with the stores.
+func (s *recoveryState) checkBatchesVerified() error { return s.checkVerified(s.observedTerm.Load()) }
 
 // checkHistory refuses to read a replica of the commit log that has not applied the last recovery, because its records
 // may be of the discarded history. It requires r.mutex.

@@ -212,7 +212,9 @@ func (r *Replica) applyRecord(entry consensus.Entry, message any) (*pb.State, er
 		isApplied, err := store.ApplyBatch(r.state, message)
 		if isApplied {
 			r.batches.add(logIndex, data, r.time, r.state.Version)
-			r.commitReports.addBatch(r.state, message)
+			if r.checkBatchesVerified() == nil {
+				r.commitReports.addBatch(r.state, message)
+			}
 		}
 		return nil, err
 	case *pb.Update:
@@ -242,6 +244,7 @@ func (r *Replica) publish(logIndex uint64) {
 // ObserveLeader implements consensus.StateMachine. It fails the records of earlier terms at once,
 // because a replica that is cut off would never learn their result.
 func (r *Replica) ObserveLeader(leader consensus.Leader) {
+	r.observedTerm.Store(leader.Term)
 	r.failProposed(func(proposed *proposedRecord) bool {
 		return proposed.term < leader.Term || (proposed.term == leader.Term && !leader.IsLocal)
 	})

@@ -88,6 +88,8 @@ type Set struct {
 	commitReports   commitReports
 	// relayedBytes is the expanded size of the records that the relays of hosts have proposed to this process.
 	relayedBytes atomic.Uint64
+	// proposalCount and proposalNanoseconds describe the commits since the last call of TakeProposalDuration.
+	proposalCount, proposalNanoseconds atomic.Int64
 }
 
 // NewSet returns an empty Set.

@@ -64,7 +64,7 @@ func (r *Replica) truncate(
 		size := r.truncationPoints[count].measureUntil(r.lastApplied, r.logBytes)
 		if !next.isCoveredBy(majorityDurable, r.partition) ||
 			(!size.exceeds(limit) && !next.isCoveredBy(allDurable, r.partition)) ||
-			(!size.exceeds(hold.limit) && !next.isCoveredBy(hold.released, r.partition)) {
+			hold.keeps(size, next, r.partition) {
 			break
 		}
 	}

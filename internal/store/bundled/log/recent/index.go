@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/seqkv/seqkv/internal/store"
@@ -20,6 +21,8 @@ const (
 	maxRangeBytes = 16 << 10
 	// bytesPerSlot divides the memory of an Index between the number and the size of its writes.
 	bytesPerSlot = 160
+	// loadGroupWrites is the number of writes whose buckets Add loads together. A whole batch would not stay in the CPU's cache.
+	loadGroupWrites = 64
 )
 
 // slot describes one write. Writes have consecutive positions, and a link to an evicted one ends its chain.
@@ -50,12 +53,18 @@ type indexedBatch struct {
 	ranges []byte
 
 	sortOnce sync.Once
-	// sorted has the last write to each key in key order, relative to the first position. The first scan sets it.
-	sorted []uint32
+	// sorted is set by the first scan, or by Add while there are scans.
+	sorted sortedWrites
 }
 
 // Index has the writes of the latest committed batches, in rings without pointers. It is safe for concurrent use.
 type Index struct {
+	// head is that of the last of batches.
+	head atomic.Pointer[partition.Head]
+	// isScanned tells Add to sort the batches before sortedThrough, since further scans are likely.
+	isScanned     atomic.Bool
+	sortedThrough uint64
+
 	mutex sync.RWMutex
 	// batches is consecutive and never empty. The first is the floor F, whose writes are gone, and the last is P.
 	batches []*indexedBatch
@@ -66,7 +75,7 @@ type Index struct {
 	endPosition, endOffset uint64
 	// wrapOffset is the value of endOffset at which data was last written from its start.
 	wrapOffset uint64
-	// hashes is reused by each batch.
+	// hashes is reused by each call of Add.
 	hashes []byte
 }
 
@@ -84,14 +93,11 @@ func (x *Index) Reset(floor partition.Head) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.batches = []*indexedBatch{{Head: floor, endPosition: x.endPosition, endOffset: x.endOffset}}
+	x.head.Store(&x.getLast().Head)
 }
 
-// GetHead returns the last batch of x, or its floor.
-func (x *Index) GetHead() partition.Head {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	return x.getLast().Head
-}
+// GetHead returns the last batch of x, or its floor. It takes no lock, because the application of the log calls it.
+func (x *Index) GetHead() partition.Head { return *x.head.Load() }
 
 func (x *Index) getLast() *indexedBatch { return x.batches[len(x.batches)-1] }
 
@@ -114,17 +120,38 @@ func isKeyWrite(write *store.Write) bool {
 	return write.Kind == txn.MutationPut || write.Kind == txn.MutationDelete
 }
 
-// Add appends a committed batch, and evicts the oldest ones to make room. It does not retain changes. A batch that
+// Add appends committed batches, and evicts the oldest ones to make room. It does not retain group. A batch that
 // does not continue x, belongs to a restore or does not fit becomes the floor instead. One goroutine at a time may call it.
-func (x *Index) Add(changes *store.Changes) {
-	batch := changes.Batch
-	added := &indexedBatch{Head: partition.Head{Sequence: batch.Sequence, Version: batch.LastVersion}, horizon: batch.Horizon}
-	x.hashChanges(changes)
+// Each call waits for the lookups in progress, so an index that is behind catches up only with several batches per call.
+func (x *Index) Add(group ...*store.Changes) {
+	batches := make([]*indexedBatch, len(group))
+	for index, changes := range group {
+		batch := changes.Batch
+		batches[index] = &indexedBatch{Head: partition.Head{Sequence: batch.Sequence, Version: batch.LastVersion}, horizon: batch.Horizon}
+	}
+	if x.isScanned.Swap(false) {
+		x.sortedThrough = batches[0].Sequence + maxScanBatches
+	}
+	if batches[0].Sequence < x.sortedThrough {
+		finishSort := startSort(batches, group)
+		defer finishSort()
+	}
+	x.hashChanges(group)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	last := x.getLast()
+	hashes := x.hashes
+	for index, changes := range group {
+		x.addBatch(batches[index], changes, hashes)
+		hashes = hashes[(len(changes.Writes)+len(changes.Outcomes))*hashBytes:]
+	}
+	x.head.Store(&x.getLast().Head)
+}
+
+// addBatch requires x.mutex. hashes starts with those of changes.
+func (x *Index) addBatch(added *indexedBatch, changes *store.Changes, hashes []byte) {
+	batch, last := changes.Batch, x.getLast()
 	isIndexed := batch.Sequence == last.Sequence+1 && batch.FirstVersion == last.Version+1 && batch.Restore == nil &&
-		added.setRanges(changes) && x.addChanges(added, changes)
+		added.setRanges(changes) && x.addChanges(added, changes, hashes)
 	if !isIndexed {
 		x.batches, added.ranges = nil, nil
 	} else if len(x.batches) > maxBatchCount {
@@ -146,21 +173,28 @@ func (b *indexedBatch) setRanges(changes *store.Changes) bool {
 
 func (x *Index) evictBatch() { x.batches[0], x.batches = nil, x.batches[1:] }
 
-// hashChanges sets x.hashes. It needs no lock, because only Add writes those and the buckets.
-func (x *Index) hashChanges(changes *store.Changes) {
+// hashChanges sets x.hashes. It needs no lock, because only Add uses those.
+func (x *Index) hashChanges(group []*store.Changes) {
 	x.hashes = x.hashes[:0]
-	for index := range changes.Writes {
-		x.hashes = binary.LittleEndian.AppendUint32(x.hashes, hashKey(changes.Writes[index].Key))
+	for _, changes := range group {
+		for index := range changes.Writes {
+			x.hashes = binary.LittleEndian.AppendUint32(x.hashes, hashKey(changes.Writes[index].Key))
+		}
+		for _, record := range changes.Outcomes {
+			x.hashes = binary.LittleEndian.AppendUint32(x.hashes, hashID(record[:len(txn.ID{})]))
+		}
 	}
-	for _, record := range changes.Outcomes {
-		x.hashes = binary.LittleEndian.AppendUint32(x.hashes, hashID(record[:len(txn.ID{})]))
-	}
-	x.loadBuckets(x.hashes)
 }
 
-// addChanges follows hashChanges. It returns false if changes do not fit.
-func (x *Index) addChanges(added *indexedBatch, changes *store.Changes) bool {
-	getHash := func(index int) uint32 { return binary.LittleEndian.Uint32(x.hashes[index*hashBytes:]) }
+// addChanges returns false if changes do not fit.
+func (x *Index) addChanges(added *indexedBatch, changes *store.Changes, hashes []byte) bool {
+	getHash := func(index int) uint32 {
+		remaining := hashes[index*hashBytes:]
+		if index%loadGroupWrites == 0 {
+			x.loadBuckets(remaining[:min(len(remaining), loadGroupWrites*hashBytes)])
+		}
+		return binary.LittleEndian.Uint32(remaining)
+	}
 	batchStart := x.endPosition
 	for index := range changes.Writes {
 		if write := &changes.Writes[index]; isKeyWrite(write) && !x.addWrite(write, getHash(index), batchStart) {

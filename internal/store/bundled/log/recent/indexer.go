@@ -21,12 +21,15 @@ const (
 	// idleTimeout is the time without a query after which an Indexer frees its index.
 	idleTimeout = 10 * time.Second
 	// A query waits for an index that is up to maxAwaitedLag batches behind. At maxLag the index starts again.
-	maxAwaitedLag = 32
+	maxAwaitedLag = 128
 	maxLag        = 256
+	// It waits for up to awaitedRounds of the streams to storage, which is about what each of its reads would wait for a
+	// copy without an answer.
+	awaitedRounds = 3
 )
 
 // Indexer keeps an Index of the committed batches for as long as this process gets queries. It reads them like storage,
-// so the application of the log does not wait for it, and it fetches the entries of partitions without a local replica.
+// so the application of the log does not wait for it, and it prefetches the entries of the other queue partitions.
 type Indexer struct {
 	feed          *feed.Feed
 	capacityBytes int
@@ -57,21 +60,30 @@ func (x *Indexer) Answer(head partition.Head, queries [][]byte, done func(*clust
 		case x.restarts <- head:
 		default:
 		}
+		missedProbes.Inc()
 		done(nil)
 		return
 	}
+	answer := func() {
+		writes := index.Answer(head, queries)
+		if writes == nil {
+			missedProbes.Inc()
+		}
+		done(writes)
+	}
 	if last := x.indexed.GetValue(); last >= head.Sequence || last+maxAwaitedLag < head.Sequence ||
 		last == x.stalledSequence.Load() {
-		done(index.Answer(head, queries))
+		answer()
 		return
 	}
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), timing.MinResponseTimeout)
+		timeout := awaitedRounds * x.feed.GetRoundInterval()
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		defer cancel()
-		if x.indexed.WaitFor(ctx, head.Sequence, timing.MinResponseTimeout) != nil {
+		if x.indexed.WaitFor(ctx, head.Sequence, timeout) != nil {
 			x.stalledSequence.Store(x.indexed.GetValue())
 		}
-		done(index.Answer(head, queries))
+		answer()
 	}()
 }
 
@@ -131,7 +143,7 @@ func (x *Indexer) startIndexing(ctx context.Context, floor partition.Head) (stop
 }
 
 func (x *Indexer) addBatches(ctx context.Context, index *Index) error {
-	reader, joiner := x.feed.NewBatchReader(index.GetHead().Sequence), x.feed.NewJoiner()
+	reader, joiner := x.feed.NewBatchReader(index.GetHead().Sequence), x.feed.NewPrefetchingJoiner()
 	defer reader.Close()
 	defer joiner.Close()
 	everything := topology.ExtentSet{{SlotEnd: math.MaxUint64}}
@@ -145,10 +157,8 @@ func (x *Indexer) addBatches(ctx context.Context, index *Index) error {
 			if err != nil {
 				return err
 			}
-			for _, changes := range group {
-				index.Add(changes)
-				x.indexed.Advance(changes.Batch.Sequence)
-			}
+			index.Add(group...)
+			x.indexed.Advance(group[len(group)-1].Batch.Sequence)
 			batches = batches[len(group):]
 		}
 	}

@@ -2,7 +2,6 @@ package recent
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -19,9 +18,8 @@ const (
 	maxReplyBytes  = 256 << 10
 	// maxReplySteps limits the writes and batches that are visited for all queries of a probe.
 	maxReplySteps = 1 << 17
-	// maxScanWrites limits the writes in the range of one query, and maxSortedWrites those of a batch that it visits.
-	maxScanWrites   = 512
-	maxSortedWrites = 32 << 10
+	// maxScanWrites limits the writes in the range of one query.
+	maxScanWrites = 512
 	// maxScanBatches is the number of batches that an answer with a range covers. Each costs a binary search.
 	maxScanBatches = 128
 )
@@ -39,6 +37,9 @@ type lookup struct {
 
 // Answer returns the writes through head, a committed batch, that queries ask for. It returns nil unless x has head.
 func (x *Index) Answer(head partition.Head, queries [][]byte) *clusterpb.RecentWrites {
+	if x.GetHead().Sequence < head.Sequence {
+		return nil
+	}
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	headIndex := head.Sequence - x.batches[0].Sequence
@@ -132,43 +133,21 @@ func (l *lookup) emitKeyWrites(hash uint32, start, end uint64) bool {
 // emitRangeWrites emits the last write to each key in keyRange by batches[1:], in key order. It returns false at a limit.
 func (l *lookup) emitRangeWrites(keyRange txn.Range, batches []*indexedBatch) bool {
 	l.positions = l.positions[:0]
+	l.isScanned.Store(true)
 	for index, batch := range batches[1:] {
 		start := batches[index].endPosition
 		if !l.takeStep() || batch.rowCount > maxSortedWrites {
 			return false
 		}
 		batch.sortOnce.Do(func() { batch.sorted = l.sortBatch(start, batch.rowCount) })
-		first, _ := slices.BinarySearchFunc(batch.sorted, keyRange.Start, func(offset uint32, key []byte) int {
-			return bytes.Compare(l.getKey(start+uint64(offset)), key)
-		})
-		for _, offset := range batch.sorted[first:] {
-			if !keyRange.Contains(l.getKey(start + uint64(offset))) {
-				break
-			} else if l.positions = append(l.positions, start+uint64(offset)); !l.takeStep() ||
-				len(l.positions) > maxScanWrites {
+		getKey := func(entry uint64) []byte { return l.getKey(start + entry&offsetMask) }
+		for _, entry := range batch.sorted.findRange(keyRange, getKey) {
+			if l.positions = append(l.positions, start+entry&offsetMask); !l.takeStep() || len(l.positions) > maxScanWrites {
 				return false
 			}
 		}
 	}
-	return !slices.ContainsFunc(selectLastWrites(l.Index, 0, l.positions), func(position uint64) bool {
+	return !slices.ContainsFunc(selectLastWrites(l.positions, l.getKey), func(position uint64) bool {
 		return !l.emitWrite(position)
 	})
-}
-
-// sortBatch returns indexedBatch.sorted for count writes from start.
-func (x *Index) sortBatch(start, count uint64) []uint32 {
-	offsets := make([]uint32, count)
-	for index := range offsets {
-		offsets[index] = uint32(index)
-	}
-	return selectLastWrites(x, start, offsets)
-}
-
-// selectLastWrites sorts the writes at offsets from start by key, and returns the last one to each key.
-func selectLastWrites[T uint32 | uint64](x *Index, start uint64, offsets []T) []T {
-	compareKeys := func(left, right T) int {
-		return bytes.Compare(x.getKey(start+uint64(left)), x.getKey(start+uint64(right)))
-	}
-	slices.SortFunc(offsets, func(left, right T) int { return cmp.Or(compareKeys(left, right), cmp.Compare(right, left)) })
-	return slices.CompactFunc(offsets, func(left, right T) bool { return compareKeys(left, right) == 0 })
 }

@@ -124,7 +124,10 @@ func (m *model) drawWrite(version uint64) store.Write {
 	return write
 }
 
-func (m *model) addBatch() {
+func (m *model) addBatch() { m.index.Add(m.drawBatch()) }
+
+// drawBatch adds a snapshot, and returns its changes.
+func (m *model) drawBatch() *store.Changes {
 	last := m.snapshots[len(m.snapshots)-1]
 	batch := &pb.Batch{Sequence: last.Sequence + 1, FirstVersion: last.Version + 1, LastVersion: last.Version}
 	changes, rows := &store.Changes{Batch: batch}, maps.Clone(last.rows)
@@ -162,10 +165,10 @@ func (m *model) addBatch() {
 			})
 		}
 	}
-	m.index.Add(changes)
 	m.snapshots = append(m.snapshots, modelSnapshot{
 		Head: partition.Head{Sequence: batch.Sequence, Version: batch.LastVersion}, rows: rows, outcomes: outcomes,
 	})
+	return changes
 }
 
 // getBatchID returns the ID that the batch with sequence may decide. It may also write a row with that key.
@@ -263,6 +266,16 @@ func TestOverlayEqualsSnapshotOrIsRefused(t *testing.T) {
 			require.Less(t, refusedCount, batchCount*readsPerProbe*9/10)
 		})
 	}
+}
+
+func TestOverlayOfBatchesThatAreAddedTogether(t *testing.T) {
+	m, refusedCount := newModel(1, 128<<10, false), 0
+	for range batchCount {
+		m.index.Add(m.drawBatch(), m.drawBatch(), m.drawBatch())
+		require.Equal(t, m.snapshots[len(m.snapshots)-1].Head, m.index.GetHead())
+		refusedCount += len(m.checkReads(t, 10, true))
+	}
+	require.Less(t, refusedCount, batchCount*readsPerProbe/20)
 }
 
 func TestOverlayIsRefusedOnlyForPageThatDeletesHaveShortened(t *testing.T) {

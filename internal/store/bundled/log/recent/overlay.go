@@ -45,6 +45,7 @@ func (a *Answer) Apply(request *pb.ReadRequest, result *pb.ReadResult, rowLimit 
 	}
 	switch {
 	case request.Scan != nil:
+		defer store.OmitRowValues(request, result)
 		return a.applyToRows(request.Scan, result, rowLimit)
 	case len(request.OutcomeIds) > 0:
 		return a.applyToOutcomes(request.OutcomeIds, result.Outcomes)
@@ -93,6 +94,8 @@ func (a *Answer) applyToValues(request *pb.ReadRequest, result *pb.ReadResult) b
 			case writePut:
 				if version, value = store.PackValue(&buffer, write.version, write.value, write.expireTime); request.Summarize {
 					value = store.AppendPackedSummary(nil, version, value)
+				} else if request.OmitsValues {
+					value = store.OmitValue(version, value)
 				}
 			default:
 				return false

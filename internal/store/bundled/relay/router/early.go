@@ -42,6 +42,10 @@ func (e *earlyReads) getRead(index int) *shardedRead {
 	return e.reads[index]
 }
 
+// hedgeMarginBatches extends a query of keys to the recent writes that a second copy may lack. It is about two rounds of
+// the streams to storage. Each batch would cost a scan a search.
+const hedgeMarginBatches = 48
+
 // planEarlyReads returns the parts and the queries for the requests without a result. known is the snapshot of those
 // that need no barrier.
 func (r *Router) planEarlyReads(
@@ -77,6 +81,9 @@ func (r *Router) planEarlyReads(
 			}
 		}
 		if query.After != math.MaxUint64 {
+			if table.isCoalescing && request.Scan == nil {
+				query.After -= min(query.After, hedgeMarginBatches)
+			}
 			read.queryIndex, early.queries = len(early.queries), append(early.queries, query.Encode())
 		}
 	}

@@ -109,7 +109,7 @@ func newShardedRead(table *routingTable, request *pb.ReadRequest, snapshot parti
 	r.setSnapshot(snapshot)
 	r.keyParts = make([]int, len(request.Keys))
 	for index, key := range request.Keys {
-		r.keyParts[index] = r.findPart(table.shards.SearchKey(key), true)
+		r.keyParts[index] = r.findPart(table.shardIndex.SearchKey(key), true)
 		part := r.parts[r.keyParts[index]].request
 		// A part whose keys are consecutive shares those of request.
 		if count := len(part.Keys); count == 0 || &part.Keys[count-1] == &request.Keys[index-1] {
@@ -163,7 +163,7 @@ func (r *shardedRead) newPart(shardIndex int, hasVersion bool) *readPart {
 		shard: shardIndex,
 		request: &pb.ReadRequest{
 			MinSequence: &r.sequence, Summarize: r.request.Summarize, MaxBytes: r.request.MaxBytes,
-			IsMemoryOnly: r.request.IsMemoryOnly, Timeout: r.request.Timeout,
+			IsMemoryOnly: r.request.IsMemoryOnly, Timeout: r.request.Timeout, OmitsValues: r.request.OmitsValues,
 		},
 	}
 	if hasVersion {

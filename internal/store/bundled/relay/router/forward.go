@@ -75,6 +75,7 @@ func (f *forwarder) forwardCall(call *partCall, minInterval, logLatency time.Dur
 		f.sendCalls([]*partCall{call}, false)
 		return
 	}
+	call.isPaced = true
 	f.mutex.Lock()
 	f.calls = append(f.calls, call)
 	slackInterval := min((logLatency-f.getLatency())*2/3, maxSlackInterval)
@@ -94,7 +95,27 @@ func (f *forwarder) sendQueuedCalls() {
 	f.calls = nil
 	f.pacer.ObserveSend(time.Now())
 	f.mutex.Unlock()
-	f.sendCalls(calls, true)
+	// The peer answers a frame as a whole, and the wait for a batch can take a round of its stream.
+	var waitingCalls []*partCall
+	appliedSequence := f.appliedSequence.Load()
+	calls = slices.DeleteFunc(calls, func(call *partCall) bool {
+		mayWait := call.needsBatchAfter(appliedSequence)
+		if mayWait {
+			waitingCalls = append(waitingCalls, call)
+		}
+		return mayWait
+	})
+	if len(calls) > 0 {
+		f.sendCalls(calls, true)
+	}
+	if len(waitingCalls) > 0 {
+		f.sendCalls(waitingCalls, false)
+	}
+}
+
+// needsBatchAfter reports whether a copy that has applied only the batch with sequence would make call wait.
+func (call *partCall) needsBatchAfter(sequence uint64) bool {
+	return slices.ContainsFunc(call.requests, func(request *pb.ReadRequest) bool { return request.GetMinSequence() > sequence })
 }
 
 // sendCalls sends calls in one frame. The peer answers the requests that need its disk in a second reply, for which
@@ -113,7 +134,7 @@ func (f *forwarder) sendCalls(calls []*partCall, isPaced bool) {
 	if len(reads.Requests) > 1 {
 		reads.MissReplyId = caller.ExpectReply(shared.receiveMisses)
 	}
-	start := time.Now()
+	start, callStart, tail := time.Now(), calls[0].start, calls[0].tail
 	caller.Start(wire.Frame{Type: transport.TypeRead}, reads, func(frame wire.Frame, err error) {
 		results, err := shared.parseResults(frame, err, len(reads.Requests))
 		// Only the link's receiving goroutine gets here without an error.
@@ -124,6 +145,7 @@ func (f *forwarder) sendCalls(calls []*partCall, isPaced bool) {
 				f.mutex.Lock()
 				f.pacer.ObserveRoundTrip(latency)
 				f.mutex.Unlock()
+				tail.observe(min(time.Since(callStart), timing.ResponseTimeout))
 			}
 			f.readLatency.observe(min(latency, timing.ResponseTimeout))
 		}

@@ -11,6 +11,21 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 )
 
+func TestCallsThatWaitForABatchFollowInAFrameOfTheirOwn(t *testing.T) {
+	f, returned := newForwarder(&membership.Peer{}), make(chan *partCall, 3)
+	f.appliedSequence.Store(7)
+	newCall := func(minSequence *uint64) *partCall {
+		return &partCall{requests: []*pb.ReadRequest{{MinSequence: minSequence}}, returned: returned}
+	}
+	waiting, applied, early := newCall(new(uint64(8))), newCall(new(uint64(7))), newCall(nil)
+	f.calls = []*partCall{waiting, applied, early}
+	// The peer has no link, so the calls return in the order of their frames.
+	f.sendQueuedCalls()
+	for _, expected := range []*partCall{applied, early, waiting} {
+		require.Same(t, expected, <-returned)
+	}
+}
+
 func TestFramesToACopyUseOnlyTheSlackOfTheLog(t *testing.T) {
 	const step, copyLatency, minInterval = 100 * time.Microsecond, 3 * time.Millisecond, time.Millisecond
 	for logLatency, expectedWait := range map[time.Duration]time.Duration{

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -47,6 +48,11 @@ func (b *hedgeBudget) takeHedges(partCount int) bool {
 	return true
 }
 
+// takeSpareHedges is takeHedges, but leaves half of the saved ones.
+func (b *hedgeBudget) takeSpareHedges(partCount int) bool {
+	return b.missingPartCount.Load() < maxSavedHedges*partsPerHedge/2 && b.takeHedges(partCount)
+}
+
 var errNoCopyAnswered = txn.ErrUnavailable.Withf("no copy of a shard answered")
 
 // readPart is the part of a read that lies within one shard.
@@ -77,6 +83,11 @@ type partCall struct {
 	start    time.Time
 	// isSettled is set once the call has returned or its parts were sent elsewhere.
 	isSettled bool
+	// isPaced says that the call is small and crosses a network. tail then gets its latency.
+	isPaced bool
+	tail    *tailMeter
+	// isHedged says that its parts were also sent elsewhere because it was late.
+	isHedged bool
 
 	results []*pb.ReadResult
 	err     error
@@ -89,6 +100,7 @@ type partExecution struct {
 	shards         LocalShards
 	barrier        barrier.Barrier
 	budget         *hedgeBudget
+	tail           *tailMeter
 	ctx            context.Context
 	table          *routingTable
 	calls          []*partCall
@@ -119,6 +131,7 @@ func (r *Router) executePartsBeside(
 		shards:         r.config.Shards,
 		barrier:        r.config.Barrier,
 		budget:         &r.hedges,
+		tail:           &r.tail,
 		ctx:            ctx,
 		table:          table,
 		returned:       make(chan *partCall, maxCallCount),
@@ -144,6 +157,10 @@ func (r *Router) executePartsBeside(
 			e.completeCall(<-e.returned)
 		}
 	}
+	lateDelay := r.tail.getLateDelay()
+	if e.remainingCount > 0 && lateDelay > 0 && lateDelay < silentHedgeDelay {
+		timer.Reset(lateDelay - time.Since(start))
+	}
 	// The timeout is a last resort. A copy that is behind fails within timing.AttemptTimeout and a silent peer within
 	// timing.LinkTimeout, so a longer call is producing a large result.
 	for e.remainingCount > 0 && ctx.Err() == nil && time.Since(start) < timing.TransferTimeout {
@@ -152,8 +169,9 @@ func (r *Router) executePartsBeside(
 			e.completeCall(call)
 		case <-timer.C:
 			e.hedgeCalls()
+			e.hedgeLateCalls(lateDelay)
 			// Thousands of reads can wait for cold copies, and a fixed interval would take a quarter of the CPU.
-			timer.Reset(time.Since(start) / 4)
+			timer.Reset(max(time.Since(start)/4, silentHedgeDelay-time.Since(start)))
 		case <-ctx.Done():
 		}
 	}
@@ -233,7 +251,7 @@ func (e *partExecution) sendParts(parts []*readPart) {
 		index := slices.IndexFunc(e.calls[firstCall:], func(call *partCall) bool { return call.target == target })
 		if index < 0 {
 			index, e.calls = len(e.calls)-firstCall, append(e.calls,
-				&partCall{target: target, start: now, returned: e.returned})
+				&partCall{target: target, start: now, returned: e.returned, tail: e.tail})
 		}
 		call := e.calls[firstCall+index]
 		call.parts, call.requests = append(call.parts, part), append(call.requests, part.request)
@@ -289,6 +307,17 @@ func (e *partExecution) completeCall(call *partCall) {
 		}
 	}
 	e.sendParts(call.parts)
+}
+
+// hedgeLateCalls sends the parts of the small calls that are older than lateDelay to a second copy.
+func (e *partExecution) hedgeLateCalls(lateDelay time.Duration) {
+	for _, call := range e.calls {
+		if call.isPaced && !call.isSettled && !call.isHedged && lateDelay > 0 && time.Since(call.start) >= lateDelay &&
+			bits.OnesCount64(call.parts[0].triedCopies) == 1 && e.budget.takeSpareHedges(len(call.parts)) {
+			call.isHedged = true
+			e.sendParts(call.parts)
+		}
+	}
 }
 
 func (e *partExecution) hedgeCalls() {

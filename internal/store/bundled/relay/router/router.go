@@ -48,6 +48,7 @@ type Router struct {
 	table    atomic.Pointer[routingTable]
 	latency  latencyMeter
 	hedges   hedgeBudget
+	tail     tailMeter
 	// logLatency is the time for which fresh reads wait for the log, up to silentHedgeDelay.
 	logLatency movingAverage
 	// lastHead is nil, or the highest head that the log has named to this router.

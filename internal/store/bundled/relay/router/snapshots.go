@@ -194,5 +194,6 @@ func (r *routingTable) divideShards(pinned []*clusterpb.Extent) *routingTable {
 		}
 		addPart(rest)
 	}
+	divided.shardIndex = topology.NewShardIndex(divided.shards)
 	return &divided
 }

@@ -18,7 +18,8 @@ const MaxReadLag = 75 * time.Millisecond
 // routingTable is an immutable choice of copies for the reads of each shard.
 type routingTable struct {
 	*membership.View
-	shards topology.ExtentSet
+	shards     topology.ExtentSet
+	shardIndex topology.ShardIndex
 	// copies has, per shard, the live holders in the order in which reads try them. Nil is this process.
 	copies [][]*membership.Peer
 	// isBehind has the indexes of the shards whose copies all lag by more than a read waits.
@@ -53,19 +54,27 @@ func newRoutingTable(view *membership.View, previous map[*membership.Peer]*forwa
 		return r
 	}
 	r.isLocal, r.isPaced, r.isBehind = true, shard.IsPaced(view), map[int]bool{}
-	missingCount := 0
-	for index, assignment := range view.Topology.Shards {
-		if r.getBestLag(assignment) > timing.AttemptTimeout.Microseconds() {
+	shards, missingCount := view.Topology.Shards, 0
+	r.shards, r.copies = make(topology.ExtentSet, len(shards)), make([][]*membership.Peer, len(shards))
+	for index, assignment := range shards {
+		var buffer [8]holder
+		holders, bestLag := r.appendHolders(buffer[:0], assignment)
+		if bestLag > timing.AttemptTimeout.Microseconds() {
 			r.isBehind[index] = true
 		}
-		copies := r.orderCopies(assignment)
-		r.shards, r.copies = append(r.shards, assignment.Extent), append(r.copies, copies)
+		missingCount += len(assignment.Placement.Members)
+		for _, candidate := range holders {
+			if candidate.hasCopy && topology.IsMember(assignment.Placement, candidate.name) {
+				missingCount--
+			}
+		}
+		copies := r.orderHolders(holders, bestLag)
+		r.shards[index], r.copies[index] = assignment.Extent, copies
 		r.isLocal = r.isLocal && len(copies) > 0 && copies[0] == nil
 		r.isCoalescing = r.isCoalescing ||
 			(len(copies) > 0 && copies[0] != nil && copies[0].GetCoalescingInterval() > 0)
-		members := assignment.Placement.Members
-		missingCount += len(members) - len(r.FindCopies(members, assignment.Extent))
 	}
+	r.shardIndex = topology.NewShardIndex(r.shards)
 	missingCopies.Set(float64(missingCount))
 	return r
 }
@@ -86,47 +95,63 @@ func (r *routingTable) findCopy(shardIndex int, triedCopies uint64, now time.Tim
 	return selected
 }
 
-func (r *routingTable) getBestLag(assignment *clusterpb.Shard) int64 {
-	bestLag := int64(membership.LagReplaying)
-	for _, report := range r.FindCopies(topology.GetHolders(assignment.Placement), assignment.Extent) {
-		bestLag = min(bestLag, report.Lag)
-	}
-	return bestLag
+// holder is a live process to which a shard is assigned.
+type holder struct {
+	name    string
+	report  *clusterpb.Report
+	hasCopy bool
+	// rank orders the holders of one shard.
+	rank int
 }
 
-// orderCopies puts this process first and then the copy in its read group. Copies that are
-// cold, behind or incomplete, or whose process is stopping, slow or has a slow disk, go last.
-func (r *routingTable) orderCopies(assignment *clusterpb.Shard) []*membership.Peer {
-	names := slices.DeleteFunc(
-		topology.GetHolders(assignment.Placement),
-		func(name string) bool { return !r.IsLive(name) },
-	)
-	bestLag := r.getBestLag(assignment)
-	getRank := func(name string) int {
-		switch report := r.Reports[name]; {
-		case topology.FindExtent(report.Extents, assignment.Extent) == nil:
-			return 6
-		case (report.Lag-MaxReadLag.Microseconds())/2 > bestLag, report.HasSlowTables:
-			return 5
-		case membership.IsWarming(report) && name != r.Local.Name:
-			return 4
-		case membership.IsWarming(report):
-			return 3
-		case membership.IsSlow(report) && report.Lag > 0:
-			return 2
-		case name == r.Local.Name:
-			return 0
-		case report.IsStopping || membership.IsSlow(report):
-			return 2
-		default:
-			return 1
+// appendHolders also returns the lowest lag of those that have a copy.
+func (r *routingTable) appendHolders(holders []holder, assignment *clusterpb.Shard) (_ []holder, bestLag int64) {
+	bestLag = membership.LagReplaying
+	for _, names := range [][]string{assignment.Placement.Members, assignment.Placement.Leaving} {
+		for _, name := range names {
+			if report := r.Reports[name]; report != nil {
+				hasCopy := topology.FindExtent(report.Extents, assignment.Extent) != nil
+				if holders = append(holders, holder{name: name, report: report, hasCopy: hasCopy}); hasCopy {
+					bestLag = min(bestLag, report.Lag)
+				}
+			}
 		}
 	}
-	names = membership.RotateToReadGroup(r.View, names, func(name string) string { return name })
-	slices.SortStableFunc(names, func(first, second string) int { return cmp.Compare(getRank(first), getRank(second)) })
-	copies := make([]*membership.Peer, len(names))
-	for index, name := range names {
-		copies[index] = r.Peers[name]
+	return holders, bestLag
+}
+
+// orderHolders puts this process first and then the copy in its read group. Copies that are
+// cold, behind or incomplete, or whose process is stopping, slow or has a slow disk, go last.
+func (r *routingTable) orderHolders(holders []holder, bestLag int64) []*membership.Peer {
+	for index := range holders {
+		holders[index].rank = r.rankHolder(holders[index], bestLag)
+	}
+	holders = membership.RotateToReadGroup(r.View, holders, func(candidate holder) string { return candidate.name })
+	slices.SortStableFunc(holders, func(first, second holder) int { return cmp.Compare(first.rank, second.rank) })
+	copies := make([]*membership.Peer, len(holders))
+	for index, candidate := range holders {
+		copies[index] = r.Peers[candidate.name]
 	}
 	return copies
+}
+
+func (r *routingTable) rankHolder(candidate holder, bestLag int64) int {
+	switch report := candidate.report; {
+	case !candidate.hasCopy:
+		return 6
+	case (report.Lag-MaxReadLag.Microseconds())/2 > bestLag, report.HasSlowTables:
+		return 5
+	case membership.IsWarming(report) && candidate.name != r.Local.Name:
+		return 4
+	case membership.IsWarming(report):
+		return 3
+	case membership.IsSlow(report) && report.Lag > 0:
+		return 2
+	case candidate.name == r.Local.Name:
+		return 0
+	case report.IsStopping || membership.IsSlow(report):
+		return 2
+	default:
+		return 1
+	}
 }

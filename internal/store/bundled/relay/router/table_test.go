@@ -10,6 +10,10 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 )
 
+func (r *routingTable) orderCopies(assignment *clusterpb.Shard) []*membership.Peer {
+	return r.orderHolders(r.appendHolders(nil, assignment))
+}
+
 // newTestTable returns the table of process "a" of six, and a shard on "c", "d" and "e".
 func newTestTable() (*routingTable, *clusterpb.Shard) {
 	assignment := &clusterpb.Shard{

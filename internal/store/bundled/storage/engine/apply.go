@@ -81,7 +81,7 @@ func (s *snapshot) addBatch(batch *pb.Batch) error {
 			batch.Sequence, batch.LastVersion, s.Sequence, s.Version)
 	}
 	s.Sequence, s.Version, s.Horizon = batch.Sequence, batch.LastVersion, max(s.Horizon, batch.Horizon)
-	s.batchTime = max(s.batchTime, store.GetClusterTime(batch))
+	s.Epoch, s.batchTime = batch.Epoch, max(s.batchTime, store.GetClusterTime(batch))
 	s.expiredThrough = max(s.expiredThrough, batch.ExpiredThrough)
 	if batch.Restore != nil {
 		s.RestoreTime = batch.Restore.RestoreTime

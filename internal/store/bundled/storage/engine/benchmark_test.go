@@ -3,6 +3,7 @@
 package engine
 
 import (
+	"cmp"
 	"encoding/binary"
 	"flag"
 	"fmt"
@@ -376,4 +377,29 @@ func BenchmarkQueueHead(b *testing.B) {
 			})
 		}
 	}
+}
+
+// BenchmarkReplay applies a backlog: one operation is a transaction, in groups of 64 batches of 50.
+func BenchmarkReplay(b *testing.B) {
+	const groupSize, batchSize = 64, 50
+	engine, _ := openLoadedEngine(b)
+	position, workloads, group := engine.GetApplied(), make([]*workload, groupSize), make([]*store.Changes, groupSize)
+	startCPU, _ := getResourceUsage()
+	for count := 0; b.Loop(); count++ {
+		if count%(groupSize*batchSize) > 0 {
+			continue
+		}
+		b.StopTimer()
+		for index := range group {
+			workloads[index] = cmp.Or(workloads[index], newWorkload(position))
+			workloads[index].position = position
+			group[index] = workloads[index].makeBatch(batchSize, workloads[index].addTransaction)
+			position = workloads[index].position
+		}
+		ageSnapshots(engine, 1000)
+		b.StartTimer()
+		require.NoError(b, engine.ApplyGroup(b.Context(), group))
+	}
+	endCPU, _ := getResourceUsage()
+	b.ReportMetric(float64((endCPU-startCPU).Nanoseconds())/float64(b.N), "CPU-ns/op")
 }

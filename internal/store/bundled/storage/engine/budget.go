@@ -66,6 +66,7 @@ func (e *Engine) scheduleMaintenance(latest *snapshot) {
 	e.dirtyBytes.Store(dirtyBytes)
 	dirtyGauge.Set(float64(dirtyBytes))
 	memoryGauge.Set(float64(e.cache.GetUsedBytes()))
+	e.updatePeakUsage()
 }
 
 func (e *Engine) requestEarlyCheckpoint() {

@@ -119,7 +119,7 @@ func (e *Engine) takeCheckpointRequest(isDue bool) (request *checkpointRequest, 
 func (e *Engine) runCheckpoints() {
 	var timeout <-chan time.Time
 	// duration is that of the last checkpoint, unless the engine has been clean since.
-	var duration time.Duration
+	duration := e.restoredAge
 	for {
 		// A write that comes after this store sends a signal, and an earlier one shows in isDirty.
 		e.isCheckpointScheduled.Store(timeout != nil)

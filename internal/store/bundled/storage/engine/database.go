@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -45,7 +46,7 @@ func (o *Options) getBaseLevelBytes() int64 {
 	return max(o.MemoryBytes/4, min(o.MemoryBytes, preferredTableCount*tableBytes), minTableCount*tableBytes)
 }
 
-func (e *Engine) getStagingDirectory() string { return e.fs.PathJoin(e.options.Dir, "staging") }
+func (e *Engine) getStagingDirectory() string { return e.options.FS.PathJoin(e.options.Dir, "staging") }
 
 // openDatabase opens Pebble. All data reaches it by ingestion, so it needs no log and no memtable.
 func (e *Engine) openDatabase(overrides ...func(*pebble.Options)) (err error) {
@@ -154,7 +155,30 @@ func (e *Engine) readPosition() (Position, bool, error) {
 	}
 	defer closer.Close()
 	position, err := decodePosition(bytes.Clone(stored))
+	if err == nil {
+		position.Epoch, err = e.readEpoch()
+	}
 	return position, true, err
+}
+
+// readEpoch returns zero if only earlier releases have made checkpoints.
+func (e *Engine) readEpoch() (uint64, error) {
+	stored, closer, err := e.db.Get(positionKeyspace.appendKey(nil, epochKey))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	epoch, _ := binary.Uvarint(stored)
+	return epoch, closer.Close()
+}
+
+// setPosition writes what readPosition reads.
+func (w *runWriter) setPosition(position Position) error {
+	if err := w.set(positionKeyspace, nil, position.encode()); err != nil || position.Epoch == 0 {
+		return err
+	}
+	return w.set(positionKeyspace, epochKey, binary.AppendUvarint(nil, position.Epoch))
 }
 
 func (e *Engine) getSublevelCount() int64 {

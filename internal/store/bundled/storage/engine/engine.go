@@ -3,7 +3,8 @@
 // Writes go to the tables of package rowcache, which also cache what was read from Pebble and keep undo
 // records for older snapshots (history.go). Checkpoints write the dirty rows to Pebble as sorted runs
 // (checkpoint.go, writeback.go), after which they can be evicted (budget.go). There is no write-ahead
-// log: after Open, the caller replays the batches that follow GetApplied.
+// log: after Open, the caller replays the batches that follow GetApplied. A planned stop saves the memory instead
+// (restartstate.go).
 package engine
 
 import (
@@ -53,6 +54,8 @@ type Options struct {
 	// IsSpaceLow, if set, reports that even a little garbage is worth a compaction. It must not block.
 	IsSpaceLow func() bool
 	Logger     *slog.Logger
+	// MinDumpBytes is the size that the cache must have reached for a planned stop to save it. The default is 64 MiB.
+	MinDumpBytes int64
 
 	// tableBytes is the size after which another table file is started. Benchmarks scale it down.
 	tableBytes uint64
@@ -60,6 +63,8 @@ type Options struct {
 	isUnpaced bool
 	// hasAllImages makes every checkpoint of a test save rows.
 	hasAllImages bool
+	// cleanRowTimeout lets tests replace the constant.
+	cleanRowTimeout time.Duration
 }
 
 func (o *Options) getTableBytes() uint64 { return cmp.Or(o.tableBytes, defaultTableBytes) }
@@ -115,6 +120,19 @@ type Engine struct {
 	readFailures failureTracker
 	tableReads   readTimer
 	probe        tableProbe
+
+	// maxDumpBytes is nil until PrepareRestart.
+	maxDumpBytes atomic.Pointer[int64]
+	// peakUsedBytes belongs to updatePeakUsage.
+	peakUsedBytes atomic.Int64
+	// retainedExports is guarded by history.mutex.
+	retainedExports []retainedExport
+	restoredExports []RestoredExport
+	// hasRestoredCache and restoredAge, which shortens the wait for the first checkpoint, do not change after Open.
+	hasRestoredCache bool
+	restoredAge      time.Duration
+	// isLoadIncomplete is set if Close has interrupted warmCache.
+	isLoadIncomplete bool
 
 	cache          *rowcache.Cache
 	poolBytes      int64
@@ -201,33 +219,41 @@ func OpenContext(ctx context.Context, options Options) (*Engine, error) {
 
 func (e *Engine) open(ctx context.Context) error {
 	stopCancellation := context.AfterFunc(ctx, e.endLifetime)
+	defer stopCancellation()
+	restart := e.readRestartState()
 	err := e.checkManifest()
 	if err == nil {
-		err = e.openDatabase()
+		err = e.openDatabase(func(options *pebble.Options) { options.DisableAutomaticCompactions = len(restart.exports) > 0 })
 	}
-	if isCanceled := !stopCancellation(); err != nil {
+	if err != nil {
+		// The next attempt may need its space.
+		e.removeRestartState()
 		return err
-	} else if isCanceled {
-		return errors.Join(ErrClosed, e.db.Close())
 	}
 	position, hasCheckpoint, err := e.readPosition()
-	if err == nil {
-		err = e.openSavedRows(position)
-	}
 	if err != nil {
 		return errors.Join(err, e.db.Close())
 	}
-	e.cache = rowcache.New(!hasCheckpoint, func() rowcache.Stamp { return e.base.Load().stamp })
+	isWarm := e.restoreCache(restart, position, hasCheckpoint)
+	if err = e.openSavedRows(position); !stopCancellation() {
+		err = ErrClosed
+	}
+	if err != nil {
+		e.cache.Close()
+		return errors.Join(err, e.db.Close())
+	}
 	e.rows, e.outcomes = table{e.cache.Rows, rowKeyspace}, table{e.cache.Outcomes, outcomeKeyspace}
 	e.deadlines = table{e.cache.Deadlines, deadlineKeyspace}
-	e.history.snapshots, e.history.durable = []*snapshot{{Position: position}}, position
-	e.history.exportHorizons = map[*Export]int64{}
+	e.history.durable, e.history.exportHorizons = position, map[*Export]int64{}
 	e.firstPartition.Store(new(getPartition(encodeIDBound(position.Horizon))))
+	if len(restart.exports) > 0 {
+		e.restoreExports(restart.exports)
+	}
 	e.base.Store(&baseSnapshot{sequence: position.Sequence, bulk: position.Bulk, data: e.newDataSnapshot()})
 	e.latestBulk.Store(position.Bulk)
 	budgetGauge.Set(float64(e.poolBytes))
 	e.isOpen.Store(true)
-	if saved, base := e.savedRows.catalog, e.base.Load(); hasCheckpoint {
+	if saved, base := e.savedRows.catalog, e.base.Load(); !isWarm {
 		warmingGauge.Inc()
 		e.isWarming.Store(true)
 		e.users.Go(func() { e.warmCache(saved, base) })
@@ -261,7 +287,7 @@ func (e *Engine) isSpaceLow() bool { return e.options.IsSpaceLow != nil && e.opt
 func (e *Engine) sleep(duration time.Duration) { wakeup.Sleep(e.lifetime, duration) }
 
 // Close waits for running calls and open exports, and releases the engine. It makes no checkpoint,
-// and abandons a checkpoint or compaction that is in progress.
+// and abandons a checkpoint or compaction that is in progress. After PrepareRestart it saves the restart state.
 func (e *Engine) Close() error {
 	h := &e.history
 	e.writeMutex.Lock()
@@ -274,7 +300,11 @@ func (e *Engine) Close() error {
 		return nil
 	}
 	openEngines.Delete(e)
+	e.isLoadIncomplete = e.IsWarming()
 	e.endLifetime()
+	for _, restored := range e.TakeRestoredExports() {
+		restored.Close()
+	}
 	e.users.Wait()
 	for _, s := range h.snapshots {
 		if s.checkpoint != nil {
@@ -282,7 +312,15 @@ func (e *Engine) Close() error {
 		}
 	}
 	_ = e.base.Load().data.Close()
-	e.cache.Close()
+	defer e.cache.Close()
 	e.tables.Close()
-	return e.db.Close()
+	err := e.db.Close()
+	if len(e.retainedExports) > 0 {
+		// Pebble reports their snapshots as leaked.
+		err = nil
+	}
+	if maxDumpBytes := e.maxDumpBytes.Load(); maxDumpBytes != nil && err == nil {
+		e.saveRestartState(*maxDumpBytes)
+	}
+	return err
 }

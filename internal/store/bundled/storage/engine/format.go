@@ -18,7 +18,7 @@ const (
 	deadlineKeyspace keyspace = 'd'
 	// outcomeKeyspace maps a transaction ID to the rest of its txn.Record.
 	outcomeKeyspace keyspace = 'o'
-	// positionKeyspace has the Position of the checkpoint at the empty key, and may have catalogKey.
+	// positionKeyspace has the Position of the checkpoint at the empty key, and may have epochKey and catalogKey.
 	positionKeyspace keyspace = 'p'
 	// rowKeyspace maps a user key to its version and value, in the form of store.PackValue.
 	rowKeyspace keyspace = 'r'
@@ -67,7 +67,12 @@ type Position struct {
 	// Metadata belongs to the caller. It is immutable.
 	Metadata []byte
 	Bulk     *BulkState
+	// Epoch is a lower bound of the epoch of the batch. It is stored at epochKey, because encode has a fixed format.
+	Epoch uint64
 }
+
+// epochKey is the key of Position.Epoch in positionKeyspace. Earlier releases ignore it.
+var epochKey = []byte("epoch-1")
 
 func (p Position) encode() []byte {
 	buffer := []byte{formatVersion}

@@ -83,11 +83,13 @@ func (r *storedReader) prefetchMisses(misses []*miss) (groupCount int) {
 // at the bound of a table.
 func (r *storedReader) readIndexedWindow(w *rowcache.Window, start, end []byte, reverse bool, maxRows, maxBytes int) bool {
 	r.setBounds(start, end)
-	if !w.HasOneKey() && tableindex.FindPrefix(r.lower, r.upper) == nil {
-		return false
+	if !r.view.IsSequential {
+		if !w.HasOneKey() && tableindex.FindPrefix(r.lower, r.upper) == nil {
+			return false
+		}
+		// Further rows are not cached, and Pebble reads ahead for them.
+		maxRows = min(maxRows, maxCachedScanRows+1)
 	}
-	// Further rows are not cached, and Pebble reads ahead for them.
-	maxRows = min(maxRows, maxCachedScanRows+1)
 	if reverse {
 		maxRows, maxBytes = maxCachedScanRows, maxReverseBytes
 	}

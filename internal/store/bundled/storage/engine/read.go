@@ -45,6 +45,7 @@ type reader struct {
 	loads                     []*miss
 	valueBytes, maxValueBytes int
 	summarize, isMemoryOnly   bool
+	omitsValues               bool
 	summarizedBytes           uint64
 }
 
@@ -121,14 +122,15 @@ func (r *reader) read(request *pb.ReadRequest, result *pb.ReadResult) (err error
 		return r.scanDeadlines(request.ExpiryScan, result)
 	}
 	if len(request.Keys) > 0 {
-		r.maxValueBytes, r.summarizedBytes = store.GetByteLimit(request, txn.MaxReadBytes), 0
+		r.maxValueBytes, r.summarizedBytes = store.GetKeyByteLimit(request), 0
+		r.omitsValues = request.OmitsValues
 		if result.Values, err = r.readValues(r.engine.rows, request.Keys, request.Summarize); err != nil {
 			return err
 		}
 		result.SummarizedBytes = r.summarizedBytes
 	}
 	if len(request.OutcomeIds) > 0 {
-		r.maxValueBytes = store.GetByteLimit(request, store.MaxOutcomeBytes)
+		r.maxValueBytes, r.omitsValues = store.GetByteLimit(request, store.MaxOutcomeBytes), false
 		if result.Outcomes, err = r.readOutcomes(request.OutcomeIds); err != nil {
 			return err
 		}
@@ -138,7 +140,12 @@ func (r *reader) read(request *pb.ReadRequest, result *pb.ReadResult) (err error
 		s.Reverse, s.IsCached, s.isMemoryOnly = scan.Reverse, true, request.IsMemoryOnly
 		s.Prefetch(scan.Start)
 		err = r.engine.scanVisible(s, txn.Range{Start: scan.Start, End: scan.End}, r.snapshot.Bulk)
-		result.Rows, result.More = s.Result.CloneRows(), s.HasMore
+		if result.More = s.HasMore; s.Result.GetCapacity() > maxPooledBytes {
+			result.Rows = s.Result.TakeRows()
+		} else {
+			result.Rows = s.Result.CloneRows()
+		}
+		store.OmitRowValues(request, result)
 	}
 	return err
 }
@@ -229,7 +236,9 @@ func (r *reader) appendRecord(values []byte, version uint64, value []byte) []byt
 		var summary [binary.MaxVarintLen64 * 3]byte
 		return store.AppendValue(values, version, store.AppendPackedSummary(summary[:0], version, value))
 	}
-	r.valueBytes += len(value)
+	if r.valueBytes += len(value); r.omitsValues {
+		value = store.OmitValue(version, value)
+	}
 	return store.AppendValue(values, version, value)
 }
 

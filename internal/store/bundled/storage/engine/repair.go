@@ -224,7 +224,7 @@ func (r *spanRewrite) run(recordLoss LossRecorder) error {
 	if position.Metadata, err = recordLoss(position.Metadata, loss); err != nil {
 		return err
 	}
-	if err := cmp.Or(r.files.set(positionKeyspace, nil, position.encode()), r.files.finishFile()); err != nil {
+	if err := cmp.Or(r.files.setPosition(position), r.files.finishFile()); err != nil {
 		return err
 	}
 	span := pebble.KeyRange{Start: r.span.start, End: r.span.end}

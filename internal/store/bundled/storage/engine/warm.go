@@ -14,8 +14,11 @@ import (
 
 const (
 	// Limits of one step of warming the cache.
-	warmWindowRows  = 512
-	warmWindowBytes = 256 << 10
+	warmWindowRows  = 4096
+	warmWindowBytes = 512 << 10
+	// A range of minSequentialRows is read through the table index, which allocates no blocks and merges faster.
+	// Shorter ones are scattered, and gain more from the readahead of Pebble's iterator.
+	minSequentialRows = 256
 	// A page of the cache list is left to misses if images have supplied minSavedPercent of its ranges. Loading the
 	// rest would read nearly as much as loading all, while one miss serves all copies.
 	minSavedPercent = 80
@@ -54,7 +57,7 @@ func (e *Engine) warmCache(saved catalog, base *baseSnapshot) {
 	group := e.newWarmerGroup(procCount)
 	for _, page := range pages {
 		group.startTask(func() error {
-			if len(saved.tables) > 0 && e.isMostlyCached(page) {
+			if (len(saved.tables) > 0 || e.hasRestoredCache) && e.isMostlyCached(page) {
 				return nil
 			}
 			return e.newWarmer(e.lifetime, evictionStopPercent).loadPage(page, isInUse)
@@ -158,20 +161,36 @@ func isUnused(cached *rowcache.CachedRange) bool { return !cached.IsAccessed }
 // loadPage loads the selected ranges of a page of a cache list, with their reference bits.
 func (w *warmer) loadPage(page []byte, isSelected func(*rowcache.CachedRange) bool) error {
 	defer w.closeReader()
-	var start, end []byte
+	var start []byte
+	// run is adjacent ranges that are not loaded yet. Its End is nil before the first.
+	var run rowcache.CachedRange
 	// Rows that are loaded between replayed ones split their leaves, which would leave no room for the last pages.
-	defer func() { w.engine.rows.NewSweeper().PackRange(w.ctx, start, end) }()
-	return visitCachePage(page, func(cached *rowcache.CachedRange) error {
+	defer func() { w.engine.rows.NewSweeper().PackRange(w.ctx, start, run.End) }()
+	loadRun := func() error {
+		// The range may have got a whole shard since it was listed.
+		return w.loadRange(run.Start, run.End, 2*run.RowCount+maxSiblingRows, run.IsAccessed)
+	}
+	err := visitCachePage(page, func(cached *rowcache.CachedRange) error {
 		if !isSelected(cached) {
 			return nil
 		}
-		if end == nil {
+		if run.End == nil {
 			start = bytes.Clone(cached.Start)
 		}
-		end = append(end[:0], cached.End...)
-		// The range may have got a whole shard since it was listed.
-		return w.loadRange(cached.Start, cached.End, 2*cached.RowCount+maxSiblingRows, cached.IsAccessed)
+		if run.End == nil || !bytes.Equal(run.End, cached.Start) || run.IsAccessed != cached.IsAccessed ||
+			run.RowCount+cached.RowCount > warmWindowRows*3/4 {
+			if err := loadRun(); err != nil {
+				return err
+			}
+			run.Start, run.RowCount, run.IsAccessed = append(run.Start[:0], cached.Start...), 0, cached.IsAccessed
+		}
+		run.End, run.RowCount = append(run.End[:0], cached.End...), run.RowCount+cached.RowCount
+		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return loadRun()
 }
 
 // loadRange loads at most maxRows rows from the start of [start, end).
@@ -189,6 +208,9 @@ func (w *warmer) loadRange(start, end []byte, maxRows int, isAccessed bool) (err
 				return err
 			}
 		}
+		// The reader of an image has no engine.
+		w.reader.usesIndex = w.reader.engine != nil && maxRows >= 2*minSequentialRows
+		w.reader.view.IsSequential = true
 		err = w.reader.readWindow(&w.window, start, end, false, min(maxRows, warmWindowRows), warmWindowBytes)
 		if err != nil {
 			return err

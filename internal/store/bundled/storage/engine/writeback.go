@@ -44,7 +44,7 @@ func (e *Engine) ingestChanges(s *snapshot) error {
 		func() error { return e.writeTable(files, e.rows, nil, s.stamp) },
 		func() error {
 			saved = e.saveRows(files, s)
-			return cmp.Or(files.set(positionKeyspace, nil, s.encode()), e.writeCatalog(files, saved, s.Position))
+			return cmp.Or(files.setPosition(s.Position), e.writeCatalog(files, saved, s.Position))
 		},
 	}
 	for _, step := range steps {

@@ -47,17 +47,23 @@ func (b *RowBuffer) GetValue(index int) []byte {
 
 // CloneRows copies the rows of b with three allocations.
 func (b *RowBuffer) CloneRows() []*pb.Row {
+	clone := RowBuffer{data: bytes.Clone(b.data), rows: b.rows}
+	return clone.TakeRows()
+}
+
+// TakeRows returns the rows of b, and leaves b empty and without its memory.
+func (b *RowBuffer) TakeRows() []*pb.Row {
 	if b.GetRowCount() == 0 {
 		return nil
 	}
-	clone := RowBuffer{data: bytes.Clone(b.data), rows: b.rows}
 	rows, pointers := make([]pb.Row, len(b.rows)), make([]*pb.Row, len(b.rows))
 	for index := range rows {
 		r := &rows[index]
-		r.Key = clone.GetKey(index)
-		r.Version, r.Value, r.ExpireTime = store.UnpackValue(b.rows[index].version, clone.GetValue(index))
+		r.Key = b.GetKey(index)
+		r.Version, r.Value, r.ExpireTime = store.UnpackValue(b.rows[index].version, b.GetValue(index))
 		pointers[index] = r
 	}
+	*b = RowBuffer{}
 	return pointers
 }
 

@@ -189,5 +189,10 @@ func (s *Scanner) reserve(byteCount int) bool {
 		(rowCount >= s.MaxRows || len(s.Result.data)+byteCount > s.MaxBytes) {
 		s.HasMore = true
 	}
+	if data := s.Result.data; !s.HasMore && len(data)+byteCount > cap(data) {
+		// append grows a large slice by a quarter, and would allocate five times the size of the result.
+		capacity := max(len(data)+byteCount, min(2*(len(data)+byteCount), s.MaxBytes))
+		s.Result.data = append(make([]byte, 0, capacity), data...)
+	}
 	return !s.HasMore
 }

@@ -37,7 +37,7 @@ type writer struct {
 	dirtiedBytes int64
 }
 
-func (w *writer) applyWrites(writes []*store.Write) {
+func (w *writer) applyWrites(writes []stampedWrite) {
 	for len(writes) > 0 {
 		count := 0
 		for count < min(len(writes), maxWritesPerLock) && w.prefetcher.add(writes[count].Key) {
@@ -45,7 +45,8 @@ func (w *writer) applyWrites(writes []*store.Write) {
 		}
 		w.prefetcher.run(w.rows.table)
 		for _, write := range writes[:count] {
-			w.applyWrite(write)
+			w.Stamp = write.stamp
+			w.applyWrite(write.Write)
 		}
 		w.rows.release()
 		writes = writes[count:]

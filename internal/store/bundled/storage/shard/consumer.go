@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/log/feed"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
@@ -106,11 +108,17 @@ func (d *Store) applyBatches(delivery feed.Delivery, isCaughtUp bool) error {
 
 // applyGroup applies one or more leading elements of batches, and returns their number.
 func (d *Store) applyGroup(batches []pb.Batch) (int, error) {
+	if d.config.fallback.isStep(&batches[0]) {
+		return 0, d.requestFallbackStep(&batches[0])
+	}
 	d.applyMutex.Lock()
 	defer d.applyMutex.Unlock()
 	group, err := d.joiner.JoinBatches(d.ctx, batches, d.copies.Load().applied)
 	if err != nil {
 		return 0, err
+	}
+	if index := slices.IndexFunc(group, func(changes *store.Changes) bool { return d.config.fallback.isStep(changes.Batch) }); index > 0 {
+		group = group[:index]
 	}
 	for _, changes := range group {
 		d.sampler.addWrites(changes.Writes)

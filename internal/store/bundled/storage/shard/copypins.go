@@ -57,7 +57,7 @@ func GetSlotRanges(extents topology.ExtentSet) txn.RangeSet {
 func (m *Manager) usePin(id uint64, use func(*Store, *pin) error) error {
 	data := m.data.Load()
 	if data == nil {
-		return errNotPinned
+		return errNotHeld
 	}
 	p := data.pins.getPin(id)
 	if p == nil || p.purpose == pinForReads {
@@ -66,7 +66,7 @@ func (m *Manager) usePin(id uint64, use func(*Store, *pin) error) error {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	if p.export == nil {
-		return errNotPinned
+		return data.getMissingPinError()
 	}
 	return use(data, p)
 }
@@ -106,7 +106,7 @@ func (m *Manager) ServePin(conn *wire.Conn, frame wire.Frame) error {
 	var err error
 	switch {
 	case data == nil:
-		return errNotPinned
+		return errNotHeld
 	case request.Kind == clusterpb.PinRequest_KIND_CREATE && request.YieldsToErasure:
 		_, err = data.createPin(request.Id, request.Sequence, pinForResumableCopy)
 	case request.Kind == clusterpb.PinRequest_KIND_CREATE:
@@ -153,32 +153,43 @@ func (m *Manager) awaitPinCheckpoint(ctx context.Context, id uint64) error {
 	return wait(ctx)
 }
 
-// ServePinnedPage answers a transport.TypePinnedPage request.
+// ServePinnedPage answers a transport.TypePinnedPage request with all pages of its range, so a long round trip costs
+// no throughput.
 func (m *Manager) ServePinnedPage(conn *wire.Conn, frame wire.Frame) error {
 	var request clusterpb.PinnedPageRequest
 	if err := conn.Parse(frame, &request); err != nil {
 		return err
 	}
 	defer sendKeepalives(conn, frame.Type)()
-	data := m.data.Load()
-	if data == nil {
-		return errNotPinned
-	} else if err := m.awaitPinCheckpoint(conn.Context(), request.Id); err != nil {
+	if err := m.awaitPinCheckpoint(conn.Context(), request.Id); err != nil {
 		return err
-	} else if err := data.config.pageReads.Acquire(conn.Context(), 1); err != nil {
-		return txn.AsError(err)
 	}
-	defer data.config.pageReads.Release(1)
+	for unread := topology.DecodeRange(request.Range); ; {
+		page, err := m.readPinnedPage(conn.Context(), request.Id, unread, topology.DecodeRanges(request.Slots))
+		if err != nil {
+			return err
+		} else if conn.Reply(frame, page, nil); len(page.ResumeKey) == 0 {
+			return nil
+		} else if err := conn.WaitWritable(conn.Context()); err != nil {
+			return err
+		}
+		unread.Start = page.ResumeKey
+	}
+}
+
+func (m *Manager) readPinnedPage(ctx context.Context, id uint64, keyRange txn.Range, slots txn.RangeSet) (*clusterpb.PinnedPage, error) {
+	if err := m.config.pageReads.Acquire(ctx, 1); err != nil {
+		return nil, txn.AsError(err)
+	}
+	defer m.config.pageReads.Release(1)
 	var dump *pb.Dump
-	if err := m.usePin(request.Id, func(_ *Store, p *pin) (err error) {
-		dump, err = p.readPage(topology.DecodeRange(request.Range), topology.DecodeRanges(request.Slots))
+	if err := m.usePin(id, func(_ *Store, p *pin) (err error) {
+		dump, err = p.readPage(keyRange, slots)
 		return err
 	}); err != nil {
-		return err
+		return nil, err
 	}
-	page, err := encodePage(dump)
-	conn.Reply(frame, page, err)
-	return nil
+	return encodePage(dump)
 }
 
 // readPage requires p.mutex.

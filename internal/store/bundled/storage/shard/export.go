@@ -115,7 +115,7 @@ func (d *Store) exportPages(request *clusterpb.ExportRequest, send func(*pb.Dump
 		if err != nil {
 			return err
 		}
-		if !d.copies.Load().hasKept(copies, extents) {
+		if !d.copies.Load().hasKept(copies, extents) || d.crossesFallback(request.Sequence, dump.Sequence) {
 			return errNotHeld
 		}
 		if request.Kind != clusterpb.ExportRequest_KIND_ROWS {

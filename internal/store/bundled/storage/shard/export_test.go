@@ -34,7 +34,7 @@ func exportRows(t *testing.T, request *clusterpb.ExportRequest) (keys, resumeKey
 	// A wait of the rate limit beyond this deadline fails at once.
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
-	source := &Store{config: &Config{pageReads: newPageReadLimit()}, engine: storage, ctx: ctx}
+	source := &Store{config: &Config{Cluster: fixedState{}, pageReads: newPageReadLimit(), fallback: &fallback{}}, engine: storage, ctx: ctx}
 	request.Kind, request.Extent = clusterpb.ExportRequest_KIND_ROWS, &clusterpb.Extent{}
 	source.copies.Store(newCopySet(topology.ExtentSet{request.Extent}))
 	err = source.exportPages(request, func(dump *pb.Dump) error {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/log/partition"
+	"github.com/seqkv/seqkv/internal/store/bundled/storage/engine"
 	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -28,13 +30,12 @@ func (d *Store) joinHistory() (partition.Head, error) {
 	cluster, position := d.config.Cluster, d.engine.GetApplied()
 	stored := &clusterpb.StoredPosition{
 		Sequence: position.Sequence, Version: position.Version, Horizon: position.Horizon, RestoreTime: position.RestoreTime,
-		BulkLoad: position.Bulk.GetLoad(),
+		BulkLoad: position.Bulk.GetLoad(), Epoch: position.Epoch,
 	}
 	if copies, loss := d.loadCopies(); loss == nil {
 		stored.Extents = copies.served
 	}
-	d.config.storedPosition.Store(stored)
-	defer d.config.storedPosition.Store(nil)
+	defer d.publishPosition(stored)()
 	head, err := d.awaitHead()
 	if err != nil {
 		return head, err
@@ -43,11 +44,11 @@ func (d *Store) joinHistory() (partition.Head, error) {
 	if err := d.awaitStateVersion(head.Version); err != nil {
 		return head, err
 	}
-	if d.recovery = cluster.GetState().Recovery; store.IsDiscarded(d.recovery, position.Sequence, position.Version) {
+	if d.recovery = cluster.GetState().Recovery; isDiscarded(d.recovery, position) {
 		if d.loss.Load() == nil && !topology.MayHaveRows(cluster.GetTopology(), d.config.Name, stored) {
 			return head, txn.ErrTruncated.Withf("a forced recovery has discarded batch %d", position.Sequence)
 		}
-		return head, d.newDivergenceError(position.Sequence, position.Version)
+		return head, d.newDivergenceError(position)
 	}
 	if partial := d.partialCopy; partial != nil && d.recovery != nil && position.Sequence <= d.recovery.Sequence {
 		// The source of the import may have had discarded batches.
@@ -55,6 +56,27 @@ func (d *Store) joinHistory() (partition.Head, error) {
 		err = d.dropCopies(d.GetExtents(), topology.ExtentSet{partial.Extent})
 	}
 	return head, err
+}
+
+// publishPosition reports stored until withdraw is called. A forced recovery relies on the report, so batches from a
+// dump of the cache get a checkpoint first. An ordinary start has its head before that begins.
+func (d *Store) publishPosition(stored *clusterpb.StoredPosition) (withdraw func()) {
+	ctx, cancel := context.WithCancel(d.ctx)
+	var task sync.WaitGroup
+	if d.engine.GetDurable().Sequence == stored.Sequence {
+		d.config.storedPosition.Store(stored)
+	} else {
+		task.Go(func() {
+			if wakeup.Sleep(ctx, timing.CallTimeout) && d.makeCheckpointWithin(ctx) == nil {
+				d.config.storedPosition.Store(stored)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		task.Wait()
+		d.config.storedPosition.Store(nil)
+	}
 }
 
 // awaitStateVersion waits until the known state of the commit log has reached version.
@@ -67,8 +89,15 @@ func (d *Store) awaitStateVersion(version uint64) error {
 	return nil
 }
 
-func (d *Store) newDivergenceError(sequence, version uint64) error {
-	if !store.IsDiscarded(d.config.Cluster.GetState().GetRecovery(), sequence, version) {
+// isDiscarded reports whether recovery, which may be nil, or an earlier one has discarded the batch at position.
+func isDiscarded(recovery *pb.Recovery, position engine.Position) bool {
+	return store.IsDiscarded(recovery, position.Sequence, position.Version) ||
+		store.IsDiscardedEpoch(recovery, position.Epoch, position.Version)
+}
+
+func (d *Store) newDivergenceError(position engine.Position) error {
+	sequence, version := position.Sequence, position.Version
+	if !isDiscarded(d.config.Cluster.GetState().GetRecovery(), position) {
 		return fmt.Errorf("batch %d with version %d is applied, but the commit log does not continue it, and no known "+
 			"forced recovery has discarded it; keep %q, which may have the only copy of acknowledged commits",
 			sequence, version, d.config.Directory.GetStoragePath())
@@ -81,12 +110,12 @@ func (d *Store) newDivergenceError(sequence, version uint64) error {
 // checkContinuity returns an error unless batches continue the engine within the history of d.
 func (d *Store) checkContinuity(batches []pb.Batch) error {
 	position := d.engine.GetApplied()
-	if batches[0].FirstVersion != position.Version+1 {
+	if batches[0].FirstVersion != position.Version+1 || batches[0].Epoch < position.Epoch {
 		// A batch can arrive before the state that has its recovery.
 		if err := d.awaitStateVersion(batches[0].LastVersion); err != nil {
 			return err
 		}
-		return d.newDivergenceError(position.Sequence, position.Version)
+		return d.newDivergenceError(position)
 	}
 	for index := range batches {
 		if batch := &batches[index]; len(batch.RecoverySnapshot) > 0 && batch.LastVersion > d.recovery.GetBaseVersion() {

@@ -40,6 +40,8 @@ type Config struct {
 	Directory *datadir.Directory
 	// MemoryBytes is the budget of the storage engine.
 	MemoryBytes int64
+	// MinDumpBytes is that of engine.Options.
+	MinDumpBytes int64
 	// MinCheckpointInterval separates the checkpoints that are forced by a large log.
 	MinCheckpointInterval time.Duration
 	// ScrubInterval separates the starts of two scrubs.
@@ -62,6 +64,7 @@ type Config struct {
 	// storedPosition has the field of this process's report.
 	storedPosition *atomic.Pointer[clusterpb.StoredPosition]
 	pacer          *pacer
+	fallback       *fallback
 	// pageReads limits the pages that exports read at once.
 	pageReads *semaphore.Weighted
 }
@@ -92,6 +95,7 @@ type Manager struct {
 func NewManager(config Config) *Manager {
 	config.pacer, config.pageReads = newPacer(rate.Limit(config.CopyRate)), newPageReadLimit()
 	config.storedPosition = new(atomic.Pointer[clusterpb.StoredPosition])
+	config.fallback = &fallback{}
 	return &Manager{config: config, mayHaveQuarantine: true}
 }
 
@@ -114,7 +118,10 @@ func (m *Manager) Run(ctx context.Context) error {
 	defer cancel()
 	release.Go(func() { m.runQuarantineRelease(ctx) })
 	for mustSkipLog := false; ctx.Err() == nil; {
-		err := m.runEngine(ctx, mustSkipLog)
+		err := m.runFallbackStep(ctx)
+		if err == nil {
+			err = m.runEngine(ctx, mustSkipLog)
+		}
 		isBehindLog := errors.Is(err, txn.ErrTruncated)
 		if ctx.Err() == nil && errors.Is(err, engine.ErrCorrupt) {
 			err = m.repairStorage(ctx, err)
@@ -132,7 +139,7 @@ func (m *Manager) Run(ctx context.Context) error {
 		if isDiskFull(err) {
 			slog.Warn("storage waits for disk space", "error", err)
 			wakeup.Sleep(ctx, timing.PersistentRetryDelay)
-		} else if err != nil {
+		} else if err != nil && !errors.Is(err, errFallbackStep) {
 			return fmt.Errorf("storage: %w", err)
 		}
 	}
@@ -143,7 +150,7 @@ func (m *Manager) getEngineOptions() engine.Options {
 	directory := m.config.Directory
 	return engine.Options{
 		Dir: directory.GetStoragePath(), FS: directory.FS, MemoryBytes: m.config.MemoryBytes,
-		IsSpaceLow: m.config.isSpaceLow,
+		IsSpaceLow: m.config.isSpaceLow, MinDumpBytes: m.config.MinDumpBytes,
 	}
 }
 
@@ -163,9 +170,11 @@ func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	}); err != nil {
 		return err
 	}
+	d.restorePins()
 	defer func() {
 		m.data.Store(nil)
 		d.applied.Close()
+		d.closePins()
 		if closeErr := d.engine.Close(); closeErr != nil {
 			slog.Warn("cannot close storage", "error", closeErr)
 		}
@@ -193,15 +202,4 @@ func (m *Manager) runEngine(ctx context.Context, mustSkipLog bool) (err error) {
 	d.cancel(d.consumeBatches())
 	tasks.Wait()
 	return d.finishHistory(ctx)
-}
-
-// Checkpoint makes the applied batches and the cache list durable in storage, which shortens the next start.
-func (m *Manager) Checkpoint(ctx context.Context) error {
-	data := m.data.Load()
-	if data == nil {
-		return nil
-	}
-	_, err := data.engine.Checkpoint(ctx)
-	data.engine.SaveCacheList()
-	return err
 }

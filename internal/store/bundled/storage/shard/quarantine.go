@@ -24,6 +24,7 @@ func (m *Manager) setAside(quarantine func() error) error {
 func (m *Manager) runQuarantineRelease(ctx context.Context) {
 	for wakeup.SleepUntilTick(ctx, timing.MaintenanceInterval) {
 		m.quarantineMutex.Lock()
+		m.releaseFallback()
 		if layout := m.config.Cluster.GetView().Topology; m.mayHaveQuarantine && layout != nil &&
 			!m.config.mayBeOutdated(layout) && (m.isReplaced() || (m.config.Directory.IsFull() && m.arePeersIntact())) {
 			err := m.config.Directory.RemoveQuarantinedStorage()

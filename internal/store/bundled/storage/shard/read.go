@@ -85,7 +85,7 @@ func (d *Store) readPart(ctx context.Context, request *pb.ReadRequest, timeout t
 		!d.hasPassedVersion(*request.Version) {
 		latest := &pb.ReadRequest{
 			Keys: request.Keys, Scan: request.Scan, Summarize: request.Summarize, MaxBytes: request.MaxBytes,
-			IsMemoryOnly: request.IsMemoryOnly, Timeout: request.Timeout,
+			IsMemoryOnly: request.IsMemoryOnly, Timeout: request.Timeout, OmitsValues: request.OmitsValues,
 		}
 		if result := d.Read(ctx, latest, 0, 0); result.Version <= *request.Version {
 			return result
@@ -133,7 +133,7 @@ func (m *Manager) ReadImmediately(ctx context.Context, requests []*pb.ReadReques
 func newMemoryRequest(request *pb.ReadRequest) *pb.ReadRequest {
 	return &pb.ReadRequest{
 		Keys: request.Keys, Scan: request.Scan, Version: request.Version, MinSequence: request.MinSequence,
-		MaxBytes: request.MaxBytes, IsMemoryOnly: true,
+		MaxBytes: request.MaxBytes, IsMemoryOnly: true, OmitsValues: request.OmitsValues,
 	}
 }
 

@@ -22,6 +22,12 @@ import (
 // findUnservedShards returns the shards of this process of which no process has a copy, although all members are
 // current and a quorum of them was not added by a move.
 func (d *Store) findUnservedShards() (unserved []*clusterpb.Shard) {
+	// A promotion to a fallback undoes the writes of the new copy, but the log keeps them. A replay would serve those, or
+	// no rows at all. The state may lag behind such a promotion, and then still has the fallback.
+	if replication := d.config.Cluster.GetState().GetReplication(); replication.GetFallback() != nil ||
+		replication.GetPromotion().GetReturnSequence() != 0 {
+		return nil
+	}
 	layout, view, served := d.config.Cluster.GetTopology(), d.config.Cluster.GetView(), d.GetExtents()
 	for _, shard := range layout.Shards {
 		members := shard.Placement.Members

@@ -130,7 +130,6 @@ func (s *pinSet) expirePins(now time.Time, freeBytes int64) {
 	}
 }
 
-// runPinExpiry releases every pin when d closes, because the engine waits for them.
 func (d *Store) runPinExpiry() {
 	for wakeup.SleepUntilTick(d.ctx, timing.MaintenanceInterval) {
 		freeBytes := d.config.Directory.GetFreeBytes()
@@ -138,11 +137,6 @@ func (d *Store) runPinExpiry() {
 			freeBytes = 0
 		}
 		d.pins.expirePins(time.Now(), freeBytes)
-	}
-	d.pins.mutex.Lock()
-	defer d.pins.mutex.Unlock()
-	for _, p := range d.pins.byID {
-		p.release()
 	}
 }
 
@@ -178,9 +172,6 @@ func (d *Store) createPin(id, sequence uint64, purpose pinPurpose) (topology.Ext
 		export.ReleaseOutcomes()
 	}
 	extents, now := joinExtents(copies.served, sequence), time.Now()
-	if d.pins.byID == nil {
-		d.pins.byID = map[uint64]*pin{}
-	}
 	d.pins.byID[id] = &pin{
 		purpose: purpose, sequence: sequence, copies: newCopySet(extents), loss: loss, export: export,
 		minFreeBytes: d.config.Directory.GetFreeBytes() / 2, creationTime: now, renewalTime: now,
@@ -212,7 +203,9 @@ func (d *Store) readPin(ctx context.Context, request *pb.ReadRequest) *pb.ReadRe
 	}
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	if p.export == nil || request.Version == nil || *request.Version != p.export.Position.Version ||
+	if p.export == nil {
+		return store.NewFailedResult(d.getMissingPinError())
+	} else if request.Version == nil || *request.Version != p.export.Position.Version ||
 		!p.copies.canServe(request, request.Version) {
 		return store.NewFailedResult(errNotPinned)
 	}

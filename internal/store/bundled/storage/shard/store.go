@@ -51,6 +51,8 @@ type Store struct {
 	completeSequence atomic.Uint64
 
 	pins pinSet
+	// isRestarting is set by Manager.PrepareRestart.
+	isRestarting atomic.Bool
 	// receivedRanges has the rows that peers have loaded, and receivedBytes their encoded size.
 	receivedRanges chan *clusterpb.SharedRanges
 	receivedBytes  atomic.Int64

@@ -38,9 +38,9 @@ func (d *Store) isExact(keyRange txn.Range, sequence uint64) bool {
 	return extent != nil && extent.FromSequence <= sequence && loss == nil && sequence >= d.completeSequence.Load()
 }
 
-// runSharing sends the ranges that reads have loaded to their other copies, once per tick.
+// runSharing sends the ranges that reads have loaded to their other copies, once per interval.
 func (d *Store) runSharing() {
-	for loaded := d.engine.GetLoadedRanges(); ; wakeup.SleepUntilTick(d.ctx, membership.TickInterval) {
+	for loaded := d.engine.GetLoadedRanges(); ; wakeup.Sleep(d.ctx, d.getSharingInterval()) {
 		var ranges []txn.Range
 		select {
 		case first := <-loaded:
@@ -53,6 +53,12 @@ func (d *Store) runSharing() {
 		}
 		d.shareRanges(ranges)
 	}
+}
+
+// getSharingInterval grows with the number of stores, among which the ranges are divided, so that they still share frames.
+func (d *Store) getSharingInterval() time.Duration {
+	storeCount := len(d.config.Cluster.GetView().Topology.GetProcesses())
+	return max(time.Duration(storeCount)*time.Millisecond, membership.TickInterval)
 }
 
 func (d *Store) shareRanges(ranges []txn.Range) {

@@ -12,8 +12,17 @@ import (
 	"github.com/seqkv/seqkv/internal/store/bundled/storage/rowcache"
 )
 
-// maxSpanBytes limits a read of two adjacent blocks, which serves a range that crosses their border.
-const maxSpanBytes = 32 << 10
+// readLimit limits one read of adjacent blocks.
+type readLimit struct {
+	blockCount int
+	byteCount  uint32
+}
+
+var (
+	// shortReadLimit serves a range that crosses the border of two blocks.
+	shortReadLimit      = readLimit{blockCount: 2, byteCount: 32 << 10}
+	sequentialReadLimit = readLimit{blockCount: 64, byteCount: 128 << 10}
+)
 
 // blockList has the data blocks of one partition, in less than half of the size of its index block. It is immutable.
 // The separator of a block is at least each of its keys, and at most each later key.
@@ -51,13 +60,14 @@ func (l *blockList) search(key []byte) int {
 	return sort.Search(l.getBlockCount(), func(index int) bool { return !l.isSeparatorBelow(index, key) })
 }
 
-// findLastOfRead returns the block at index, or the next one if a range that ends at end should read both at once.
-func (l *blockList) findLastOfRead(index int, end []byte) block.Handle {
-	if index+1 < l.getBlockCount() && l.isSeparatorBelow(index, end) &&
-		l.blockOffsets[index+2]-l.blockOffsets[index] <= maxSpanBytes {
-		index++
+// findLastOfRead returns the last block that a range which ends at end should read together with the block at first.
+func (l *blockList) findLastOfRead(first int, end []byte, limit readLimit) block.Handle {
+	last := first
+	for last+1 < min(l.getBlockCount(), first+limit.blockCount) && l.isSeparatorBelow(last, end) &&
+		l.blockOffsets[last+2]-l.blockOffsets[first] <= limit.byteCount {
+		last++
 	}
-	return l.getHandle(index)
+	return l.getHandle(last)
 }
 
 func (r *blockReader) readBlockList(source io.ReaderAt, indexBlock block.Handle) (*blockList, error) {

@@ -73,7 +73,8 @@ func (c *cursor) openNextBlock() error {
 	handle := c.blocks.getHandle(c.nextBlock)
 	c.isLastBlock = !c.blocks.isSeparatorBelow(c.nextBlock, c.end)
 	if !c.reader.hasBlock(handle) {
-		if err := c.reader.readSpan(c.table.file, handle, c.blocks.findLastOfRead(c.nextBlock, c.end)); err != nil {
+		last := c.blocks.findLastOfRead(c.nextBlock, c.end, c.merger.readLimit)
+		if err := c.reader.readSpan(c.table.file, handle, last); err != nil {
 			return err
 		}
 	}

@@ -181,7 +181,7 @@ func (f *file) prefetchBlocks(start, end []byte) {
 		return
 	}
 	if index := blocks.search(start); index < blocks.getBlockCount() {
-		first, last := blocks.getHandle(index), blocks.findLastOfRead(index, end)
+		first, last := blocks.getHandle(index), blocks.findLastOfRead(index, end, shortReadLimit)
 		_ = f.useDescriptor(func(descriptor vfs.File) error {
 			return descriptor.Prefetch(int64(first.Offset), getSpanBytes(first, last))
 		})

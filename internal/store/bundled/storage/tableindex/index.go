@@ -9,7 +9,6 @@ package tableindex
 import (
 	"bytes"
 	"context"
-	"reflect"
 	"slices"
 	"sort"
 	"sync"
@@ -202,24 +201,3 @@ func (x *Index) loadTables(ctx context.Context) {
 		}
 	}
 }
-
-// Snapshot is a snapshot of the database.
-type Snapshot struct {
-	*pebble.Snapshot
-	index *Index
-	// sequence is the lowest sequence number that is not visible.
-	sequence pebble.SeqNum
-}
-
-// NewSnapshot returns a snapshot of db, which the caller closes.
-func (x *Index) NewSnapshot(db *pebble.DB) *Snapshot {
-	data := db.NewSnapshot()
-	// Pebble has no accessor for this field.
-	sequence := pebble.SeqNum(reflect.ValueOf(data).Elem().FieldByName("seqNum").Uint())
-	x.Refresh(db)
-	return &Snapshot{Snapshot: data, index: x, sequence: sequence}
-}
-
-// GetView requires that s is open. Compactions keep the rows of open snapshots, so the tables that the index has
-// now contain all of s, and do so even after s is closed.
-func (s *Snapshot) GetView() View { return View{runs: s.index.runs.Load(), sequence: s.sequence} }

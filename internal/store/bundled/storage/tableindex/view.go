@@ -26,6 +26,8 @@ var errUnsupported = errors.New("the read needs an iterator of Pebble")
 type View struct {
 	runs     *[]run
 	sequence pebble.SeqNum
+	// IsSequential makes Scan read many blocks at once, because it will reach the end of its range.
+	IsSequential bool
 }
 
 // IsAbsent reports whether the filters in memory prove that key does not exist.
@@ -58,6 +60,9 @@ func (v View) Scan(start, end []byte, visit func(key, value []byte) bool) (actua
 	m := mergerPool.Get().(*merger)
 	defer m.release()
 	m.start, m.end, m.sequence, m.query = start, end, v.sequence, newQuery(start, end)
+	if m.readLimit = shortReadLimit; v.IsSequential {
+		m.readLimit = sequentialReadLimit
+	}
 	for _, r := range *v.runs {
 		if index := r.search(start); index < len(r) && rowcache.IsBelow(r[index].start, end) {
 			if isComplete, err := m.addTable(&r[index]); err != nil {
@@ -89,6 +94,7 @@ type merger struct {
 	start, end []byte
 	sequence   pebble.SeqNum
 	query      query
+	readLimit  readLimit
 	// cursors has those that are at a key, from the newest table. Its capacity has others for reuse.
 	cursors      []*cursor
 	tombstones   []visibleTombstone

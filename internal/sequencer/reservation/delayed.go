@@ -7,8 +7,8 @@ import (
 	"github.com/seqkv/seqkv/internal/store"
 )
 
-// A node of protocol 5 does not know txn.StatusRefused. Below cluster version 6, an entry that would be refused
-// therefore keeps its conflict, gets no position in a queue, and learns its verdict as late as a refusal.
+// A node of protocol 5 does not know txn.StatusRefused, and a node that has enqueued an entry twice cannot report it.
+// Such an entry keeps its conflict instead, gets no position in a queue, and learns its verdict as late as a refusal.
 
 // maxDelayedBytes limits the records of Table.delayed.
 const maxDelayedBytes = 4 << 20
