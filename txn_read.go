@@ -124,7 +124,7 @@ func (tx *Txn) computeExpiryCutoff(response *ReadResponse) int64 {
 // checkExpiredItems fails an attempt that sends no commit if the sequencer agrees that one of tx.expiredItems has
 // expired. It has all of them deleted, so that one retry is enough.
 func (tx *Txn) checkExpiredItems(ctx context.Context) (expiryErr error) {
-	// Each read waits for a commit. Protocol version 5 ignores KeysOnly, and then the reply for fallbackKeysPerRead keys
+	// Each read waits for a commit. Protocol versions 5 and 6 ignore KeysOnly, and then the reply for fallbackKeysPerRead keys
 	// is below txn.MaxReadBytes with any values.
 	const fallbackKeysPerRead = 100
 	keysPerRead := 1000

@@ -110,10 +110,10 @@ func TestResentEntriesForAHotKeyAreNotAborted(t *testing.T) {
 	checkHistory(t, cluster, withFaults)
 }
 
-// Nodes of the previous release do not know a refusal by the sequencer, so it begins with the finalization.
+// Nodes of protocol version 5 do not know a refusal by the sequencer, so it begins with the finalization.
 func TestHotKeyCommitsThroughRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	c := startMixedCluster(t)
+	c := startRelease(t, lastVersion5Release, harness.Options{})
 	c.swapBinary(c.newBinary, c.Stores...)
 	load := startHotKeyLoad(t, c.Clients)
 	for range 5 {

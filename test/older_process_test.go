@@ -42,7 +42,7 @@ func TestAutomaticPartitionCountIsRefusedWithOlderStores(t *testing.T) {
 	output, err := c.runCommand(c.newBinary, "cluster", "set-partitions", "automatic",
 		"--stores", strings.Join(c.StoreAddresses, ","))
 	require.Error(t, err)
-	require.Contains(t, output, "speaks up to version 5")
+	require.Contains(t, output, fmt.Sprint("speaks up to version ", getPreviousVersion()))
 }
 
 func TestInitRefusesAnOlderStore(t *testing.T) {
@@ -61,7 +61,7 @@ func TestInitRefusesAnOlderStore(t *testing.T) {
 	require.NoError(t, harness.WaitUntil(t.Context(), func(context.Context) error {
 		output, err := c.runCommand(c.newBinary, "init", "--stores", strings.Join(c.StoreAddresses, ","))
 		require.Error(t, err)
-		if !strings.Contains(output, "speaks up to version 5") {
+		if !strings.Contains(output, fmt.Sprint("speaks up to version ", getPreviousVersion())) {
 			return fmt.Errorf("output is %q", output)
 		}
 		return nil

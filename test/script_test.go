@@ -164,10 +164,10 @@ func TestScriptsUnderFaults(t *testing.T) {
 	}
 }
 
-// A node of the previous release must not commit the rest of a transaction whose script it does not know.
+// A node of protocol version 5 must not commit the rest of a transaction whose script it does not know.
 func TestScriptsAreRefusedUntilFinalization(t *testing.T) {
 	t.Parallel()
-	c := startMixedCluster(t)
+	c := startRelease(t, lastVersion5Release, harness.Options{})
 	runScript := func(ctx context.Context, db *seqkv.DB) error {
 		_, err := db.RunTransaction(ctx, func(tx *seqkv.Txn) error {
 			tx.Put([]byte("receipt"), nil)

@@ -12,12 +12,11 @@ import (
 
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/standby"
-	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/workload"
 )
 
-// The primary begins with the previous release, which has no standby, and serves a load throughout.
+// The primary begins with the previous release, whose cluster version allows no standby, and serves a load throughout.
 func TestStandbyStartsOnceThePrimaryIsUpgraded(t *testing.T) {
 	t.Parallel()
 	old := startMixedCluster(t)
@@ -28,7 +27,7 @@ func TestStandbyStartsOnceThePrimaryIsUpgraded(t *testing.T) {
 		output, err := old.runCommand(old.newBinary, "standby", "start", "--stores", strings.Join(cluster.StoreAddresses, ","),
 			"--from", strings.Join(source.StoreAddresses, ","))
 		require.Error(t, err)
-		require.Regexp(t, fmt.Sprintf(`requires .* cluster version 6, .* version %d; .*seqkv upgrade finalize`, wire.MinVersion), output)
+		require.Regexp(t, fmt.Sprintf(`requires .* cluster version 7, .* version %d; .*seqkv upgrade finalize`, getPreviousVersion()), output)
 	}
 	requireRefusal(p.standby, p.primary)
 	requireRefusal(p.primary, p.standby)

@@ -4,6 +4,7 @@ package test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -26,6 +27,8 @@ import (
 
 // previousReleaseFile has the hash of the last commit that spoke only the previous protocol version.
 const previousReleaseFile = "../scripts/previous-release"
+
+var upgradesFromVersion5 = flag.Bool("from-version-5", false, "use the last release of version 5 as the previous release")
 
 // releaseBuilds has, by commit, the function that builds its binary once.
 var releaseBuilds sync.Map
@@ -70,9 +73,20 @@ type mixedCluster struct {
 func startMixedCluster(t *testing.T) *mixedCluster { return startMixedLayout(t, devcluster.Options{}) }
 
 func getPreviousRelease(t *testing.T) string {
+	if *upgradesFromVersion5 {
+		return lastVersion5Release
+	}
 	commit, err := os.ReadFile(previousReleaseFile)
 	require.NoError(t, err)
 	return strings.TrimSpace(string(commit))
+}
+
+// getPreviousVersion returns the highest protocol version of getPreviousRelease.
+func getPreviousVersion() int {
+	if *upgradesFromVersion5 {
+		return 5
+	}
+	return wire.MaxVersion - 1
 }
 
 func startMixedLayout(t *testing.T, options devcluster.Options) *mixedCluster {
@@ -227,7 +241,7 @@ func checkRollingUpgrade(t *testing.T, options devcluster.Options) {
 	}
 	output, err := c.finalize()
 	require.Error(t, err)
-	require.Contains(t, output, fmt.Sprintf("up to version %d", wire.MinVersion))
+	require.Contains(t, output, fmt.Sprintf("up to version %d", getPreviousVersion()))
 
 	c.LogEvent("roll back")
 	c.swapBinary(c.oldBinary, c.GetProcesses()...)
@@ -235,7 +249,7 @@ func checkRollingUpgrade(t *testing.T, options devcluster.Options) {
 	c.swapBinary(c.newBinary, c.Stores...)
 	output, err = c.finalize()
 	require.Error(t, err)
-	require.Regexp(t, fmt.Sprintf(`%d nodes of build .* up to version %d`, len(c.Nodes), wire.MinVersion), output)
+	require.Regexp(t, fmt.Sprintf(`%d nodes of build .* up to version %d`, len(c.Nodes), getPreviousVersion()), output)
 	c.swapBinary(c.newBinary, c.Nodes...)
 	c.checkPairings()
 
@@ -249,7 +263,8 @@ func checkRollingUpgrade(t *testing.T, options devcluster.Options) {
 	output, err = c.runCommand(c.oldBinary, "node", "--name", "late", "--listen", "127.0.0.1:0", "--stores",
 		strings.Join(c.StoreAddresses, ","))
 	require.Error(t, err)
-	require.Regexp(t, `"late" speaks protocol versions 4 to 5, but "store-\d" speaks 6 to 6`, output)
+	require.Regexp(t, fmt.Sprintf(`"late" speaks protocol versions %d to %d, but "store-\d" speaks 7 to 7`,
+		getPreviousVersion()-1, getPreviousVersion()), output)
 	stop()
 	checkHistory(t, c.Cluster, withFaults)
 }
@@ -265,7 +280,7 @@ func TestPreviousReleaseRefusesFinalizedDataDirectory(t *testing.T) {
 	output, err = c.runCommand(c.oldBinary, "store", "--name", store.Name, "--listen", "127.0.0.1:0",
 		"--admin-listen", "127.0.0.1:0", "--data-dir", store.DataDirectory, "--peers", store.Address)
 	require.Error(t, err)
-	require.Contains(t, output, "identity file has format version 03")
+	require.Contains(t, output, "identity file has format version 04")
 }
 
 // TestUpgradeOpensQueuedTransactions has only the old release write the data and the queue, and

@@ -14,16 +14,23 @@ import (
 	"github.com/seqkv/seqkv/test/harness"
 )
 
-// version5Release is the first release with protocol and cluster version 5.
-const version5Release = "90a87b3c4471c68ece4c107aca122e9c9f5fff67"
+// These are the first and the last release with protocol and cluster version 5.
+const (
+	version5Release     = "90a87b3c4471c68ece4c107aca122e9c9f5fff67"
+	lastVersion5Release = "97845f1db10d41e773f0191c5778dfe4f7868b3a"
+)
 
 // TestUpgradeFromVersion5UnderFaults upgrades one process of the unchanged release before each round of faults.
 func TestUpgradeFromVersion5UnderFaults(t *testing.T) {
+	checkUpgradeUnderFaults(t, lastVersion5Release)
+}
+
+func checkUpgradeUnderFaults(t *testing.T, release string) {
 	t.Parallel()
 	for name, getOptions := range releaseLayouts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startMixedLayout(t, getOptions(t))
+			c := startRelease(t, release, harness.Options{Options: getOptions(t)})
 			catalog := slices.Concat(harness.ProcessFaults, harness.NetworkFaults)
 			if name != "postgres" {
 				catalog = append(catalog, harness.DiskFaults...)
@@ -62,7 +69,7 @@ func TestDataAndBackupsOfVersion5Open(t *testing.T) {
 
 func TestArchivesOfEarlierReleasesContinueAndRestore(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{version4Commit, version5Release, getPreviousRelease(t)} {
+	for _, release := range []string{version4Commit, version5Release, lastVersion5Release, version6Release} {
 		t.Run(release[:7], func(t *testing.T) {
 			t.Parallel()
 			c := startRelease(t, release, harness.Options{EmbeddedCount: noEmbeddedNode})

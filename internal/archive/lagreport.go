@@ -21,7 +21,7 @@ func (a *Archiver) RunLagReports(ctx context.Context, cluster *client.Client) {
 	failureLog := rate.Sometimes{Interval: timing.Cooldown}
 	for wakeup.Sleep(ctx, segmentInterval) {
 		coveredTime := a.coveredTime.Load()
-		if coveredTime == nil || cluster.GetView().GetState().GetClusterVersion() < wire.ClusterVersion6 {
+		if coveredTime == nil || cluster.GetView().GetState().GetClusterVersion() < wire.ClusterVersion7 {
 			continue
 		}
 		progress := &pb.ArchiveProgress{

@@ -93,8 +93,8 @@ func formatLag(seconds float64) string {
 
 func formatArchive(status *seqkv.ClusterStatus) string {
 	switch archive := status.Archive; {
-	case archive == nil && status.ClusterVersion < wire.ClusterVersion6:
-		return fmt.Sprintf("unknown before cluster version %d", wire.ClusterVersion6)
+	case archive == nil && status.ClusterVersion < wire.ClusterVersion7:
+		return fmt.Sprintf("unknown before cluster version %d", wire.ClusterVersion7)
 	case archive == nil:
 		return "none"
 	case !archive.HasBase:

@@ -160,7 +160,11 @@ func (c *pageCursor) readPages(
 			if emitErr != nil || len(page.ResumeKey) == 0 {
 				return emitErr
 			}
-			c.unread.Start = page.ResumeKey
+			if c.unread.Start = page.ResumeKey; conn.Version < wire.ClusterVersion7 {
+				// That store answers each request with one page.
+				request.Range.Start = page.ResumeKey
+				conn.Send(wire.Frame{Type: transport.TypePinnedPage}, request)
+			}
 		}
 	})
 	if err == nil || emitErr != nil {

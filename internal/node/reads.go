@@ -93,7 +93,7 @@ func (n *Node) readKeys(ctx context.Context, request txn.ReadRequest) (*txn.Read
 	for index, key := range request.Keys {
 		version, value, expireTime := store.UnpackValue(store.ReadValue(&values))
 		if request.KeysOnly {
-			// A store of protocol version 5 has sent it.
+			// A store before protocol version 7 has sent it.
 			value = nil
 		}
 		entries[index] = txn.Item{

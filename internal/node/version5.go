@@ -24,7 +24,7 @@ func (n *Node) supportsJobEntries() bool {
 
 // addLabel drops label while a process may be unable to decode it, so that no commit fails for its label.
 func (n *Node) addLabel(entry txn.Entry, label string) txn.Entry {
-	if label == "" || n.store.GetView().GetState().GetClusterVersion() < wire.ClusterVersion6 {
+	if label == "" || n.store.GetView().GetState().GetClusterVersion() < wire.ClusterVersion7 {
 		return entry
 	}
 	return entry.InsertLabel(label)

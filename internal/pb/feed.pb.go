@@ -172,7 +172,7 @@ func (x *ChangeBatch) GetMaxExpireTime() int64 {
 	return 0
 }
 
-// StripeRequest asks for the batches of a store.Stripe after after_sequence. It needs protocol version 6.
+// StripeRequest asks for the batches of a store.Stripe after after_sequence. It needs protocol version 7.
 type StripeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AfterSequence uint64                 `protobuf:"varint,1,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
@@ -242,7 +242,7 @@ type WatchRequest struct {
 	AfterVersion uint64 `protobuf:"varint,3,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
 	// The bytes of events that the store may send before it gets a WatchCredit. It may be negative.
 	Credit int64 `protobuf:"zigzag64,4,opt,name=credit,proto3" json:"credit,omitempty"`
-	// Keep txn.Change.Previous. From protocol version 6.
+	// Keep txn.Change.Previous. From protocol version 7.
 	PreviousValues bool `protobuf:"varint,5,opt,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
 	// The watch does not wait to share a replay. A store may ignore it.
 	IsCatchUp bool `protobuf:"varint,6,opt,name=is_catch_up,json=isCatchUp,proto3" json:"is_catch_up,omitempty"`

@@ -657,7 +657,7 @@ type State struct {
 	BulkLoad *BulkLoad `protobuf:"bytes,60,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
 	// Absent unless the cluster has been part of a pair.
 	Replication *Replication `protobuf:"bytes,70,opt,name=replication,proto3" json:"replication,omitempty"`
-	// Absent until an archiver has reported. From cluster version 6.
+	// Absent until an archiver has reported. From cluster version 7.
 	Archive *ArchiveProgress `protobuf:"bytes,210,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Some may have expired.
 	RecordedRanges []*RecordedRange `protobuf:"bytes,90,rep,name=recorded_ranges,json=recordedRanges,proto3" json:"recorded_ranges,omitempty"`
@@ -3912,9 +3912,9 @@ const file_seqkv_wire_v1_wire_proto_rawDesc = "" +
 	"\bslot_end\x18\x04 \x01(\x04R\aslotEnd\x12%\n" +
 	"\x0efirst_sequence\x18\x05 \x01(\x04R\rfirstSequence\x12\x14\n" +
 	"\x05items\x18\x06 \x01(\fR\x05items\x12#\n" +
-	"\ris_compressed\x18\a \x01(\bR\fisCompressed\"<\n" +
+	"\ris_compressed\x18\a \x01(\bR\fisCompressed\"Q\n" +
 	"\rFollowRequest\x12%\n" +
-	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequenceJ\x04\bF\x10G\"\xf0\x03\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequenceJ\x04\bF\x10GR\x13prefers_compression\"\xf0\x03\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12,\n" +
 	"\x04scan\x18\x02 \x01(\v2\x18.seqkv.wire.v1.ScanRangeR\x04scan\x12\x1f\n" +

@@ -127,6 +127,14 @@ func (s *session) applyUpdate(ctx context.Context, update *pb.Update) *pb.Update
 			"cluster version %d is above protocol version %d of store %q", update.ClusterVersion, wire.MaxVersion,
 			s.server.endpoint.Name))}
 	}
+	// A replica of protocol version 6 would apply it differently. The log of such a replica can have these updates at
+	// cluster version 6, so store.ApplyUpdate does not refuse them.
+	if state := s.server.view.Load().GetState(); state != nil && state.ClusterVersion < wire.ClusterVersion7 &&
+		update.Kind == pb.Update_KIND_REPLICATION && update.Replication.GetAction() != pb.ReplicationUpdate_ACTION_READ {
+		return &pb.UpdateResult{Error: wire.EncodeError(txn.ErrIncompatible.Withf(
+			"a standby requires cluster version %d, but the cluster has version %d; run 'seqkv upgrade finalize'",
+			wire.ClusterVersion7, state.ClusterVersion))}
+	}
 	// The update outlives its connection so that the slot it writes is known and can be vacated.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.AttemptTimeout)
 	defer cancel()

@@ -89,7 +89,7 @@ var layouts = map[string]layout{
 		extraFaults: []Fault{splitAndMove, splitAndMove, addPartition},
 	},
 	"relays-upgraded": {
-		storeCount: 3, replicaCount: 3, partitionCount: 1, hasRelays: true, clusterVersion: wire.MaxVersion - 1,
+		storeCount: 3, replicaCount: 3, partitionCount: 1, hasRelays: true, clusterVersion: wire.MinVersion,
 		extraFaults: slices.Repeat([]Fault{finalizeUpgrade}, 8),
 	},
 	"short-log": {storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: shortLogFlags},
@@ -138,7 +138,7 @@ var layouts = map[string]layout{
 		extraFaults: slices.Repeat(append([]Fault{splitAndMove, setReplicas}, cacheFaults...), 4),
 	},
 	"upgraded": {
-		storeCount: 3, replicaCount: 3, partitionCount: 1, clusterVersion: wire.MaxVersion - 1,
+		storeCount: 3, replicaCount: 3, partitionCount: 1, clusterVersion: wire.MinVersion,
 		extraFaults: []Fault{finalizeUpgrade, finalizeUpgrade},
 	},
 	"dedicated-log": {
@@ -204,6 +204,10 @@ var scriptLayouts = map[string]layout{
 var directedLayouts = map[string]layout{
 	"node-sequencer-puts": {
 		storeCount: 3, replicaCount: 3, partitionCount: 1, storeFlags: nodeSequencerFlags, mayPreferNode: true, hasOnlyPuts: true,
+	},
+	"sharded-upgraded": {
+		storeCount: 6, replicaCount: 3, partitionCount: 2, hasRelays: true, clusterVersion: wire.ClusterVersion6,
+		initFlags: []string{"--split-keys", splitKeys}, extraFaults: slices.Repeat([]Fault{finalizeUpgrade}, 8),
 	},
 	"standby-promotion-during-copy": func() layout {
 		shape := standbyLayouts["standby-promotion"]

@@ -13,6 +13,7 @@ import (
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 // maxSwitchLag is the time within which a standby must apply a batch of the primary before that is fenced.
@@ -51,8 +52,8 @@ func Start(ctx context.Context, standby, primary *Connection, options StartOptio
 	for _, connection := range []*Connection{standby, primary} {
 		if status, err := connection.Client.GetStatus(ctx); err != nil {
 			return err
-		} else if bulkload.CheckSupport(status) != nil {
-			return txn.ErrIncompatible.Withf("a standby requires the bundled store at cluster version 6, but cluster %q has "+
+		} else if bulkload.CheckSupport(status) != nil || status.GetState().GetClusterVersion() < wire.ClusterVersion7 {
+			return txn.ErrIncompatible.Withf("a standby requires the bundled store at cluster version 7, but cluster %q has "+
 				"the backend %q and version %d; to raise that, upgrade its processes and run 'seqkv upgrade finalize'",
 				status.ClusterId, status.Backend, status.GetState().GetClusterVersion())
 		}

@@ -31,9 +31,9 @@ func IsSameRecording(a, b *pb.RecordedRange) bool {
 
 // CheckRecordingSupport refuses an update of KIND_RECORD while a process may be unable to apply it.
 func CheckRecordingSupport(state *pb.State) error {
-	if state.GetClusterVersion() < wire.ClusterVersion6 {
+	if state.GetClusterVersion() < wire.ClusterVersion7 {
 		return txn.ErrIncompatible.Withf("previous values require cluster version %d, but the cluster has version %d; "+
-			"run 'seqkv upgrade finalize'", wire.ClusterVersion6, state.GetClusterVersion())
+			"run 'seqkv upgrade finalize'", wire.ClusterVersion7, state.GetClusterVersion())
 	}
 	return nil
 }

@@ -18,7 +18,7 @@ func requestRecording(state *pb.State, owner string, now int64) error {
 }
 
 func TestRecordingIsPendingUntilTheHolderHasSeenIt(t *testing.T) {
-	state, holder := &pb.State{ClusterVersion: wire.ClusterVersion6}, &pb.Candidate{Origin: 1}
+	state, holder := &pb.State{ClusterVersion: wire.ClusterVersion7}, &pb.Candidate{Origin: 1}
 	require.NoError(t, store.ApplyUpdate(state, &pb.Update{Kind: pb.Update_KIND_ACQUIRE, Candidate: holder}))
 	require.NoError(t, requestRecording(state, "", 0))
 	// The holder may have sent its first renewal before the request.
@@ -33,9 +33,9 @@ func TestRecordingIsPendingUntilTheHolderHasSeenIt(t *testing.T) {
 }
 
 func TestRecordingsAreGatedAndLimited(t *testing.T) {
-	state := &pb.State{ClusterVersion: wire.ClusterVersion6 - 1}
+	state := &pb.State{ClusterVersion: wire.ClusterVersion7 - 1}
 	require.ErrorIs(t, requestRecording(state, "", 0), txn.ErrIncompatible)
-	state.ClusterVersion = wire.ClusterVersion6
+	state.ClusterVersion = wire.ClusterVersion7
 	for index := range 64 {
 		require.NoError(t, requestRecording(state, fmt.Sprint(index), 0))
 	}

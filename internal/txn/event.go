@@ -8,11 +8,11 @@ import (
 const (
 	// changeHasExpireTime is set in the kind byte of an encoded Change that has an ExpireTime.
 	changeHasExpireTime = 0x80
-	// changeHasPrevious is set in that of one with Previous. It occurs from cluster version 6.
+	// changeHasPrevious is set in that of one with Previous. It occurs from cluster version 7.
 	changeHasPrevious = 0x40
 	// tagExpiryClockLag is no MutationKind. It occurs from cluster version 5.
 	tagExpiryClockLag = 0x7f
-	// tagLabel occurs from cluster version 6.
+	// tagLabel occurs from cluster version 7.
 	tagLabel = 0x7e
 )
 

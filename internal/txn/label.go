@@ -6,7 +6,7 @@ import (
 )
 
 // A label follows the flags of an entry's body, but Hash is that of the body without it. So a resend has the same
-// content through a node that drops the label, as all do before cluster version 6. See journal/history-index.md.
+// content through a node that drops the label, as all do before cluster version 7. See journal/history-index.md.
 
 // MaxLabelBytes limits the label of a transaction.
 const MaxLabelBytes = 128
@@ -21,7 +21,7 @@ func ValidateLabel(label string) error {
 	return nil
 }
 
-// InsertLabel returns e, which is no query and has no label, with label. That requires cluster version 6.
+// InsertLabel returns e, which is no query and has no label, with label. That requires cluster version 7.
 func (e Entry) InsertLabel(label string) Entry { return insertLabel(e, 0, []byte(label)) }
 
 // insertLabel is InsertLabel for the entry at offset in buffer.

@@ -10,7 +10,7 @@ import (
 func GetConsumerPartition(key []byte) int { return int(xxh3.Hash(key) % MaxConsumerMembers) }
 
 // SkipPartitions returns request with the hint that its caller ignores the partitions whose bits are set in partitions.
-// A store of protocol version 5 still sends their changes.
+// A store before protocol version 7 still sends their changes.
 func SkipPartitions(request WatchRequest, partitions uint64) WatchRequest {
 	request.skippedPartitions = partitions
 	return request

@@ -18,12 +18,15 @@ import (
 // The range of protocol versions that this release speaks.
 const (
 	MinVersion = 5
-	MaxVersion = 6
+	MaxVersion = 7
 )
 
 // ClusterVersion6 is the pb.State.ClusterVersion from which no process of protocol version 5 can be in the cluster.
 // Below it, only what such a process reads may be stored.
 const ClusterVersion6 = 6
+
+// ClusterVersion7 is ClusterVersion6 for the processes of protocol version 6.
+const ClusterVersion7 = 7
 
 // Type identifies the body of a frame.
 type Type uint8

@@ -22,7 +22,7 @@ void CheckExpired(const std::shared_ptr<NodeSet>& nodes, const std::shared_ptr<s
   for (std::size_t index = offset; index < items->size(); ++index) keys.push_back((*items)[index].key);
   // A fresh read waits for the deletion of expired keys. It gets all, so that one retry is enough.
   Command command = EncodeRead(keys);
-  // A node of protocol version 5 refuses KEYS-ONLY, which the smaller chunks do not need.
+  // A node before protocol version 7 refuses KEYS-ONLY, which the smaller chunks do not need.
   if (keys.size() > kFallbackKeysPerExpiryCheck) command.Add("KEYS-ONLY");
   nodes->Call(std::move(command), [nodes, items, offset, result = std::move(result), on_end,
                                    keys_per_check](const Response& response) mutable {

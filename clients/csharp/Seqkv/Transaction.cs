@@ -236,7 +236,7 @@ namespace Seqkv
                 // A fresh read waits for the deletion of expired keys. It gets all, so that one retry is enough.
                 var command = new Command().Add("SEQKV.READ").Add(count);
                 for (int index = 0; index < count; index++) command.Add(expiredKeys[offset + index].Key);
-                // A node of protocol version 5 refuses KEYS-ONLY, which the smaller chunks do not need.
+                // A node before protocol version 7 refuses KEYS-ONLY, which the smaller chunks do not need.
                 if (count > FallbackKeysPerExpiryCheck) command.Add("KEYS-ONLY");
                 Response response = await nodes.CallAsync(command, cancellation).ConfigureAwait(false);
                 if (response.Error?.Reason == "INVALID_ARGUMENT" && count > FallbackKeysPerExpiryCheck)

@@ -49,6 +49,8 @@ func (k *identityKeeper) adoptTopology() (isConfirmed bool, err error) {
 func (k *identityKeeper) getMinFormat(state *pb.State, layout *clusterpb.Topology) byte {
 	k.hasSeenOldVersion = k.hasSeenOldVersion || (state != nil && state.ClusterVersion < wire.MinVersion)
 	switch {
+	case state.GetClusterVersion() >= wire.ClusterVersion7:
+		return datadir.IdentityFormat4
 	case state.GetClusterVersion() >= wire.ClusterVersion6:
 		return datadir.IdentityFormat3
 	case (k.hasSeenOldVersion && state.GetClusterVersion() >= wire.MinVersion) ||

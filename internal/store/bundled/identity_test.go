@@ -114,6 +114,7 @@ func TestIdentityFormatFencesOutEarlierReleases(t *testing.T) {
 		"raised to version 5": {[]uint32{4, 5}, false, datadir.IdentityFormat2},
 		"closed partition":    {[]uint32{5}, true, datadir.IdentityFormat2},
 		"version 6":           {[]uint32{6}, true, datadir.IdentityFormat3},
+		"version 7":           {[]uint32{7}, true, datadir.IdentityFormat4},
 	} {
 		layout := &clusterpb.Topology{Partitions: []*clusterpb.Partition{{IsClosed: test.hasClosedPartition}}}
 		var keeper identityKeeper
@@ -138,7 +139,7 @@ func TestFencedIdentitySurvivesARestart(t *testing.T) {
 	c.stop(process)
 	c.start(process)
 	require.False(t, process.directory.LacksIdentity())
-	require.EqualValues(t, datadir.IdentityFormat3, process.directory.GetIdentityFormat())
+	require.EqualValues(t, datadir.IdentityFormat4, process.directory.GetIdentityFormat())
 	w.applyUntil(process.CheckReady)
 }
 

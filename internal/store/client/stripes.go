@@ -35,7 +35,7 @@ type sizedBatch struct {
 }
 
 // FollowStripes is FollowChanges over stripeCount compressed connections, which the followers of the log share. It needs the
-// bundled store at cluster version 6, and does not lengthen the retention of the log.
+// bundled store at cluster version 7, and does not lengthen the retention of the log.
 func (c *Client) FollowStripes(ctx context.Context, afterSequence uint64, emit func(*pb.ChangeBatch) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var receivers sync.WaitGroup

@@ -91,7 +91,7 @@ const (
 	// Chunk.shards of the chunks that the store has received from the log. Each element of Chunk.entries is the last
 	// version of a batch, or empty if shards lacks that batch. It has no heartbeats, and needs cluster version 6.
 	StreamRequest_KIND_FORWARDED StreamRequest_Kind = 4
-	// Whole queue entries in Chunk.records, with a heartbeat every tick. It needs cluster version 6.
+	// Whole queue entries in Chunk.records, with a heartbeat every tick. It needs cluster version 7.
 	StreamRequest_KIND_RECORDS StreamRequest_Kind = 5
 )
 
@@ -1502,7 +1502,7 @@ type Report struct {
 	IsDiskFull bool      `protobuf:"varint,14,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// The disk is too full even for transactions that only delete.
 	IsDiskExhausted bool `protobuf:"varint,46,opt,name=is_disk_exhausted,json=isDiskExhausted,proto3" json:"is_disk_exhausted,omitempty"`
-	// Absent if the file system does not report it, and before protocol version 6.
+	// Absent if the file system does not report it, and before protocol version 7.
 	FreeBytes  *uint64 `protobuf:"varint,210,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
 	IsStopping bool    `protobuf:"varint,15,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	Build      string  `protobuf:"bytes,16,opt,name=build,proto3" json:"build,omitempty"`
@@ -2830,6 +2830,8 @@ type StreamRequest struct {
 	Extents   []*Extent              `protobuf:"bytes,4,rep,name=extents,proto3" json:"extents,omitempty"`
 	// Least time in microseconds between two chunks that are not full.
 	Interval int64 `protobuf:"varint,5,opt,name=interval,proto3" json:"interval,omitempty"`
+	// Only a store of protocol version 6 gets it, which ignores accepts_shards without it.
+	IsJoined bool `protobuf:"varint,6,opt,name=is_joined,json=isJoined,proto3" json:"is_joined,omitempty"`
 	// With KIND_BATCHES: batches may wait for a round, and chunks may have Chunk.shards. A store of protocol version 5
 	// ignores it.
 	AcceptsShards bool `protobuf:"varint,7,opt,name=accepts_shards,json=acceptsShards,proto3" json:"accepts_shards,omitempty"`
@@ -2900,6 +2902,13 @@ func (x *StreamRequest) GetInterval() int64 {
 		return x.Interval
 	}
 	return 0
+}
+
+func (x *StreamRequest) GetIsJoined() bool {
+	if x != nil {
+		return x.IsJoined
+	}
+	return false
 }
 
 func (x *StreamRequest) GetAcceptsShards() bool {
@@ -3651,13 +3660,14 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"next_start\x18\x02 \x01(\fR\tnextStart\"C\n" +
 	"\fShardResults\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.seqkv.wire.v1.ReadResultR\aresults\"\x81\x03\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.seqkv.wire.v1.ReadResultR\aresults\"\x8d\x03\n" +
 	"\rStreamRequest\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.seqkv.cluster.v1.StreamRequest.KindR\x04kind\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x04R\x05start\x122\n" +
 	"\aextents\x18\x04 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\x12\x1a\n" +
-	"\binterval\x18\x05 \x01(\x03R\binterval\x12%\n" +
+	"\binterval\x18\x05 \x01(\x03R\binterval\x12\x1b\n" +
+	"\tis_joined\x18\x06 \x01(\bR\bisJoined\x12%\n" +
 	"\x0eaccepts_shards\x18\a \x01(\bR\racceptsShards\"z\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
@@ -3665,7 +3675,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0eKIND_SUMMARIES\x10\x02\x12\x10\n" +
 	"\fKIND_ENTRIES\x10\x03\x12\x12\n" +
 	"\x0eKIND_FORWARDED\x10\x04\x12\x10\n" +
-	"\fKIND_RECORDS\x10\x05J\x04\b\x06\x10\aR\tis_joined\"\xf1\x03\n" +
+	"\fKIND_RECORDS\x10\x05\"\xf1\x03\n" +
 	"\rExportRequest\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.seqkv.cluster.v1.ExportRequest.KindR\x04kind\x120\n" +
 	"\x06extent\x18\x02 \x01(\v2\x18.seqkv.cluster.v1.ExtentR\x06extent\x12\x1a\n" +

@@ -940,6 +940,7 @@ func (m *StreamRequest) CloneVT() *StreamRequest {
 	r.Partition = m.Partition
 	r.Start = m.Start
 	r.Interval = m.Interval
+	r.IsJoined = m.IsJoined
 	r.AcceptsShards = m.AcceptsShards
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*Extent, len(rhs))
@@ -2537,6 +2538,9 @@ func (this *StreamRequest) EqualVT(that *StreamRequest) bool {
 		}
 	}
 	if this.Interval != that.Interval {
+		return false
+	}
+	if this.IsJoined != that.IsJoined {
 		return false
 	}
 	if this.AcceptsShards != that.AcceptsShards {
@@ -5442,6 +5446,16 @@ func (m *StreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
+	if m.IsJoined {
+		i--
+		if m.IsJoined {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Interval != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Interval))
 		i--
@@ -6977,6 +6991,9 @@ func (m *StreamRequest) SizeVT() (n int) {
 	}
 	if m.Interval != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Interval))
+	}
+	if m.IsJoined {
+		n += 2
 	}
 	if m.AcceptsShards {
 		n += 2
@@ -13397,6 +13414,26 @@ func (m *StreamRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsJoined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsJoined = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsShards", wireType)
@@ -20786,6 +20823,26 @@ func (m *StreamRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsJoined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsJoined = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsShards", wireType)

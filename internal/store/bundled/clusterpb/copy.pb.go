@@ -310,7 +310,8 @@ func (x *PinnedCell) GetByteCount() int64 {
 	return 0
 }
 
-// PinnedPageRequest asks for the pages of a range of a pin, each of which is one reply.
+// PinnedPageRequest asks for the pages of a range of a pin, each of which is one reply. Before protocol version 7 it
+// gets only the first.
 type PinnedPageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`

@@ -18,6 +18,8 @@ const (
 	IdentityFormat2 = 2
 	// IdentityFormat3 is refused by the releases without cluster version 6.
 	IdentityFormat3 = 3
+	// IdentityFormat4 is refused by the releases without cluster version 7.
+	IdentityFormat4 = 4
 	// rollbackFileName has the content of an identity file of IdentityFormat2 in format 1. See CHANGELOG.md.
 	rollbackFileName = "identity-format-1"
 )
@@ -32,7 +34,7 @@ func decodeIdentity(data []byte) (*clusterpb.Identity, error) {
 	if !isIntact {
 		return nil, txn.ErrMalformed.Withf("identity file of %d bytes has a wrong checksum", len(data))
 	}
-	if len(content) > 0 && (content[0] == IdentityFormat2 || content[0] == IdentityFormat3) {
+	if len(content) > 0 && content[0] >= IdentityFormat2 && content[0] <= IdentityFormat4 {
 		content = append([]byte{codec.FormatVersion}, content[1:]...)
 	}
 	identity := &clusterpb.Identity{}

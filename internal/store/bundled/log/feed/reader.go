@@ -18,6 +18,7 @@ import (
 	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const (
@@ -310,6 +311,8 @@ func (r *Reader) openStream(ctx context.Context) (err error) {
 	case clusterpb.StreamRequest_KIND_RECORDS:
 		r.request.Interval = min(r.source.GetCoalescingInterval(), timing.PollInterval).Microseconds()
 	}
+	r.request.IsJoined = r.request.AcceptsShards &&
+		r.feed.cluster.GetView().Reports[r.source.GetName()].GetMaxVersion() == wire.ClusterVersion6
 	address, timeout := r.source.Address, 2*r.getTimeout()
 	r.stream, err = transport.OpenStream(ctx, r.feed.endpoint, address, timeout, transport.TypeStream, r.request)
 	return err

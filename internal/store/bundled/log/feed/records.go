@@ -13,7 +13,7 @@ import (
 
 // canPrefetch reports whether the process should take the entries of partition from its prefetcher.
 func (f *Feed) canPrefetch(partition uint32) bool {
-	return partition != 0 && f.endpoint.GetClusterVersion() >= wire.ClusterVersion6 && f.replicas.GetReplica(0) != nil
+	return partition != 0 && f.endpoint.GetClusterVersion() >= wire.ClusterVersion7 && f.replicas.GetReplica(0) != nil
 }
 
 // getHistory is GetHistory of the local replica of the commit log.

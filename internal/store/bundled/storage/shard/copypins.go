@@ -154,7 +154,7 @@ func (m *Manager) awaitPinCheckpoint(ctx context.Context, id uint64) error {
 }
 
 // ServePinnedPage answers a transport.TypePinnedPage request with all pages of its range, so a long round trip costs
-// no throughput.
+// no throughput. Before protocol version 7 it answers with only the first.
 func (m *Manager) ServePinnedPage(conn *wire.Conn, frame wire.Frame) error {
 	var request clusterpb.PinnedPageRequest
 	if err := conn.Parse(frame, &request); err != nil {
@@ -168,7 +168,7 @@ func (m *Manager) ServePinnedPage(conn *wire.Conn, frame wire.Frame) error {
 		page, err := m.readPinnedPage(conn.Context(), request.Id, unread, topology.DecodeRanges(request.Slots))
 		if err != nil {
 			return err
-		} else if conn.Reply(frame, page, nil); len(page.ResumeKey) == 0 {
+		} else if conn.Reply(frame, page, nil); len(page.ResumeKey) == 0 || conn.Version < wire.ClusterVersion7 {
 			return nil
 		} else if err := conn.WaitWritable(conn.Context()); err != nil {
 			return err
