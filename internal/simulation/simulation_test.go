@@ -175,9 +175,9 @@ func TestSeedDeterminesTrace(t *testing.T) {
 	hashes := make([][2]string, max(2, *seedCount/8))
 	var runs sync.WaitGroup
 	for index := range hashes {
-		for repetition, setting := range []string{"GOGC=200", "GOGC=50"} {
+		for repetition, environment := range [][]string{{"GOGC=200"}, {"GOGC=50", "SIMULATED_ROOT_PREEMPTION=1"}} {
 			runs.Go(func() {
-				r := run{binary: binary, seed: *firstSeed + uint64(index), environment: []string{setting}}
+				r := run{binary: binary, seed: *firstSeed + uint64(index), environment: environment}
 				result, log := r.execute(t.Context())
 				assert.NotEmpty(t, result.TraceHash, "%s\n%s", result.Failure, getTail(log))
 				hashes[index][repetition] = result.TraceHash

@@ -38,7 +38,9 @@ var libraryPatches = []Patch{
 		"if gp.bubble != nil { addRunnable(newproc1(fn, gp, pc, true, waitReasonSleep)); return }"),
 	insertAfter("runtime/proc.go", "func Gosched() {", "if getg().bubble != nil { yieldSimulated(); return }"),
 	insertAfter("runtime/synctest.go", "gopark(synctestidle_c, nil, waitReasonSynctestRun, traceBlockSynctest, 0)",
-		"if dispatchRunnable(bubble) { lock(&bubble.mu); continue }"),
+		"if selectRunnable(bubble) { lock(&bubble.mu); continue }"),
+	insertBefore("runtime/synctest.go", "gopark(synctestidle_c, nil, waitReasonSynctestRun, traceBlockSynctest, 0)",
+		"dispatchSelected()"),
 	// Time passes while a goroutine waits for a mutex whose holder waits for the disk.
 	insertAfter("runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{",
 		`waitReasonSyncMutexLock: true, waitReasonSyncRWMutexRLock: true, waitReasonSyncRWMutexLock: true,

@@ -29,6 +29,8 @@ var simulation struct {
 	instant       int64
 	instantSteps  int
 	isDispatching bool
+	preemptsRoot  bool
+	selected      guintptr
 	runnableCount uint32
 	runnable      [maxSimulatedGoroutines]guintptr
 	processes     [maxSimulatedProcesses]simulatedProcess
@@ -73,8 +75,8 @@ func deferReady(gp *g) bool {
 	return true
 }
 
-// dispatchRunnable readies a random runnable goroutine. It returns false if there is none.
-func dispatchRunnable(bubble *synctestBubble) bool {
+// selectRunnable selects a random runnable goroutine for dispatchSelected. It returns false if there is none.
+func selectRunnable(bubble *synctestBubble) bool {
 	for simulation.runnableCount > 0 {
 		index := drawIndex(simulation.runnableCount)
 		gp := simulation.runnable[index].ptr()
@@ -95,11 +97,23 @@ func dispatchRunnable(bubble *synctestBubble) bool {
 			throw("simulation: livelock: maxStepsPerInstant goroutine switches without progress of time")
 		}
 		simulation.stepCount++
-		simulation.isDispatching = true
-		goready(gp, 0)
+		simulation.selected.set(gp)
 		return true
 	}
 	return false
+}
+
+// dispatchSelected readies the selected goroutine. The root goroutine calls it after running the due timers, because it
+// can be preempted from then on, and the selected goroutine can make a further timer due.
+func dispatchSelected() {
+	if gp := simulation.selected.ptr(); gp != nil {
+		simulation.selected = 0
+		simulation.isDispatching = true
+		goready(gp, 0)
+		if simulation.preemptsRoot {
+			mcall(gosched_m)
+		}
+	}
 }
 
 // yieldSimulated is Gosched. The caller that forbids write barriers needs GODEBUG=gcstoptheworld.
@@ -118,6 +132,8 @@ func (Simulator) Run(seed uint64, main func(), handlePanic func(value any)) {
 		GOMAXPROCS(1)
 	}
 	simulation.handlePanic = handlePanic
+	// This forces the preemption that the real scheduler causes only a few times in a run.
+	simulation.preemptsRoot = gogetenv("SIMULATED_ROOT_PREEMPTION") != ""
 	simulation.random = seed * 0xbf58476d1ce4e5b9
 	synctestRun(main)
 }
