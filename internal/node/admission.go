@@ -8,6 +8,7 @@ import (
 	"github.com/seqkv/seqkv/internal/lane"
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/timing"
+	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
 
@@ -52,7 +53,7 @@ func (n *Node) admit(ctx context.Context, size int, hasReadVersion, isBackground
 // would age its reads instead.
 func (n *Node) pauseJob(ctx context.Context, permit flow.Permit, cost int) {
 	pause := n.limiter.DrawJobPause(permit, cost)
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+	if deadline, hasDeadline := txn.GetCallerDeadline(ctx); hasDeadline {
 		// A network client that reached its deadline would not learn the outcome.
 		pause = min(pause, time.Until(deadline)/2)
 	}

@@ -31,6 +31,9 @@ type Transaction struct {
 	// FirstAttempt says that this is no retry after a conflict, so a node may refuse it for an overloaded key without
 	// the sequencer. It is not part of the content.
 	FirstAttempt bool
+
+	// isMerged is set by MarkMerged.
+	isMerged bool
 }
 
 // Range is the keys from Start up to but excluding End. An empty End means no upper bound.

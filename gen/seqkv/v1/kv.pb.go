@@ -1401,7 +1401,10 @@ type CommitRequest struct {
 	// key's capacity to the others. It is not part of the content either.
 	FirstAttempt bool `protobuf:"varint,12,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
 	// Up to 128 bytes that watches and the history show. It is not part of the content either.
-	Label         string `protobuf:"bytes,13,opt,name=label,proto3" json:"label,omitempty"`
+	Label string `protobuf:"bytes,13,opt,name=label,proto3" json:"label,omitempty"`
+	// The milliseconds for which the caller waits, if its transport does not send a deadline as gRPC does. It only
+	// shortens the pause of a job, and is not part of the content.
+	TimeoutMs     uint32 `protobuf:"varint,14,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1511,6 +1514,13 @@ func (x *CommitRequest) GetLabel() string {
 		return x.Label
 	}
 	return ""
+}
+
+func (x *CommitRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
 }
 
 type CommitResponse struct {
@@ -4706,7 +4716,7 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\fdelete_range\x18\x03 \x01(\v2\x0f.seqkv.v1.RangeH\x00R\vdeleteRange\x12!\n" +
 	"\x03add\x18\x04 \x01(\v2\r.seqkv.v1.AddH\x00R\x03add\x12*\n" +
 	"\x06script\x18\x14 \x01(\v2\x10.seqkv.v1.ScriptH\x00R\x06scriptB\v\n" +
-	"\toperation\"\x86\x04\n" +
+	"\toperation\"\xa5\x04\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12,\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fH\x00R\x0eidempotencyKey\x88\x01\x01\x12&\n" +
@@ -4723,7 +4733,9 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"background\x18\v \x01(\bR\n" +
 	"background\x12#\n" +
 	"\rfirst_attempt\x18\f \x01(\bR\ffirstAttempt\x12\x14\n" +
-	"\x05label\x18\r \x01(\tR\x05labelB\x12\n" +
+	"\x05label\x18\r \x01(\tR\x05label\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x0e \x01(\rR\ttimeoutMsB\x12\n" +
 	"\x10_idempotency_keyB\x0f\n" +
 	"\r_read_version\"=\n" +
 	"\x0eCommitResponse\x12+\n" +

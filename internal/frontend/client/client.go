@@ -130,7 +130,12 @@ func (c *Client) Commit(ctx context.Context, transaction *txn.Transaction) (*txn
 	if err := transaction.Validate(); err != nil {
 		return nil, err
 	}
-	message, err := call[seqkvv1.CommitResponse](ctx, c, frontend.MethodCommit, convert.EncodeTransaction(transaction))
+	request := convert.EncodeTransaction(transaction)
+	// A job's pause takes at most half of the timeout, so a longer one changes nothing.
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < 2*txn.RefusalDelay {
+		request.TimeoutMs = uint32(max(time.Until(deadline).Milliseconds(), 1))
+	}
+	message, err := call[seqkvv1.CommitResponse](ctx, c, frontend.MethodCommit, request)
 	if err != nil {
 		return nil, txn.AsError(err).WithID(transaction.ID)
 	}

@@ -25,6 +25,7 @@ const (
 	tagCommitBackground     = 11<<3 | byte(protowire.VarintType)
 	tagCommitFirstAttempt   = 12<<3 | byte(protowire.VarintType)
 	tagCommitLabel          = 13<<3 | byte(protowire.BytesType)
+	tagCommitTimeout        = 14<<3 | byte(protowire.VarintType)
 	tagMutationPut          = 1<<3 | byte(protowire.BytesType)
 
 	// Put and Entry have the same first fields.
@@ -99,12 +100,12 @@ func DecodeSimpleRead(data []byte) *txn.ReadRequest {
 }
 
 // DecodeSimpleCommit returns the CommitRequest in data, which it aliases, or nil unless that has only a valid
-// ID, an idempotency key, read keys with their version, puts without expiry, flags and a label.
-func DecodeSimpleCommit(data []byte) *txn.Transaction {
+// ID, an idempotency key, read keys with their version, puts without expiry, flags, a label and a timeout.
+func DecodeSimpleCommit(data []byte) (_ *txn.Transaction, timeoutMilliseconds uint32) {
 	reader := fieldReader{data}
 	id, err := txn.ParseID(string(reader.takeBytes(tagCommitID)))
 	if err != nil {
-		return nil
+		return nil, 0
 	}
 	transaction := &txn.Transaction{ID: id, IdempotencyKey: reader.takeBytes(tagCommitIdempotencyKey)}
 	transaction.ReadVersion, transaction.HasReadVersion = reader.takeVarint(tagCommitReadVersion)
@@ -117,17 +118,18 @@ func DecodeSimpleCommit(data []byte) *txn.Transaction {
 		put, mutation := fieldReader{operation.takeBytes(tagMutationPut)}, &transaction.Mutations[index]
 		mutation.Kind, mutation.Key, mutation.Value = txn.MutationPut, put.takeBytes(tagKey), put.takeBytes(tagValue)
 		if mutation.Key == nil || len(put.unread)+len(operation.unread) > 0 {
-			return nil
+			return nil, 0
 		}
 	}
 	background, _ := reader.takeVarint(tagCommitBackground)
 	firstAttempt, _ := reader.takeVarint(tagCommitFirstAttempt)
 	transaction.Background, transaction.FirstAttempt = background != 0, firstAttempt != 0
 	transaction.Label = string(reader.takeBytes(tagCommitLabel))
+	timeout, _ := reader.takeVarint(tagCommitTimeout)
 	if len(reader.unread) > 0 {
-		return nil
+		return nil, 0
 	}
-	return transaction
+	return transaction, uint32(timeout)
 }
 
 // idTextBytes is the length of the text form of an ID.

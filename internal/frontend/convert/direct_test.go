@@ -27,7 +27,9 @@ func FuzzDirectDecoding(f *testing.F) {
 		Mutations: []txn.Mutation{put, {Kind: txn.MutationPut, Key: key}}, Background: true, FirstAttempt: true,
 	}))
 	require.NotNil(f, DecodeSimpleRead(read))
-	require.NotNil(f, DecodeSimpleCommit(commit))
+	commit = append(commit, marshal(f, &seqkvv1.CommitRequest{TimeoutMs: 250})...)
+	simpleCommit, _ := DecodeSimpleCommit(commit)
+	require.NotNil(f, simpleCommit)
 	for _, data := range [][]byte{read, commit} {
 		f.Add(append(bytes.Clone(data), data...))
 		for length := range len(data) + 1 {
@@ -51,12 +53,13 @@ func FuzzDirectDecoding(f *testing.F) {
 			require.NoError(t, message.UnmarshalVTUnsafe(data))
 			require.Equal(t, DecodeReadRequest(&message), *actual)
 		}
-		if actual := DecodeSimpleCommit(data); actual != nil {
+		if actual, timeout := DecodeSimpleCommit(data); actual != nil {
 			var message seqkvv1.CommitRequest
 			require.NoError(t, message.UnmarshalVTUnsafe(data))
 			expected, err := DecodeTransaction(&message)
 			require.NoError(t, err)
 			require.Equal(t, expected, actual)
+			require.Equal(t, message.TimeoutMs, timeout)
 		}
 	})
 }

@@ -9,7 +9,9 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strconv"
 	"sync"
+	"time"
 
 	"github.com/seqkv/seqkv/internal/budget"
 	"github.com/seqkv/seqkv/internal/frontend"
@@ -37,14 +39,20 @@ func isBinaryGRPC(request *http.Request) bool {
 }
 
 // serveBinaryGRPC serves a unary call without connect, which flushes between the message and the trailers
-// and has no reason in the errors of its limits. It ignores Grpc-Timeout: a client cancels at its deadline.
+// and has no reason in the errors of its limits. Grpc-Timeout ends no call: a client cancels at its deadline.
 func serveBinaryGRPC(writer *httpCall, request *http.Request, method frontend.Method) {
 	data, err := readMessage(writer, request.Header, &writer.Charge)
 	if err != nil {
 		writeError(writer, request, method.CountError(err))
 		return
 	}
-	response, err := writer.ServeProto(request.Context(), data)
+	ctx := request.Context()
+	if method == frontend.MethodCommit {
+		if timeout := parseTimeout(request.Header.Get("Grpc-Timeout")); timeout > 0 {
+			ctx = txn.WithCallerTimeout(ctx, timeout)
+		}
+	}
+	response, err := writer.ServeProto(ctx, data)
 	if err != nil {
 		writeError(writer, request, err)
 		return
@@ -62,6 +70,21 @@ func serveBinaryGRPC(writer *httpCall, request *http.Request, method frontend.Me
 	header := writer.Header()
 	header["Content-Type"], header[http.TrailerPrefix+"Grpc-Status"] = request.Header["Content-Type"][:1], okStatus
 	_, _ = writer.Write(encoded)
+}
+
+// timeoutUnits lacks minutes and hours, because a job's pause is far shorter.
+var timeoutUnits = map[byte]time.Duration{'n': time.Nanosecond, 'u': time.Microsecond, 'm': time.Millisecond, 'S': time.Second}
+
+// parseTimeout returns the value of a Grpc-Timeout header, or 0 unless it is a number with one of timeoutUnits.
+func parseTimeout(header string) time.Duration {
+	if header == "" {
+		return 0
+	}
+	count, err := strconv.ParseUint(header[:len(header)-1], 10, 32)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(count) * timeoutUnits[header[len(header)-1]]
 }
 
 // readMessage returns the only message of body, decompressed.

@@ -2,6 +2,7 @@ package kvservice
 
 import (
 	"context"
+	"time"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/internal/activity"
@@ -102,10 +103,13 @@ func serveCommit(ctx context.Context, call *Call, request *seqkvv1.CommitRequest
 	if err != nil {
 		return nil, call.method.CountError(err)
 	}
-	return call.commit(ctx, transaction)
+	return call.commit(ctx, transaction, request.TimeoutMs)
 }
 
-func (c *Call) commit(ctx context.Context, transaction *txn.Transaction) (convert.Message, error) {
+func (c *Call) commit(ctx context.Context, transaction *txn.Transaction, timeoutMilliseconds uint32) (convert.Message, error) {
+	if timeoutMilliseconds > 0 {
+		ctx = txn.WithCallerTimeout(ctx, time.Duration(timeoutMilliseconds)*time.Millisecond)
+	}
 	if err := c.Charge.Add(frontend.GetDecodedBytes(transaction)); err != nil {
 		return nil, c.method.CountError(err).WithID(transaction.ID)
 	}

@@ -54,8 +54,8 @@ func (c *Call) ServeProto(ctx context.Context, data []byte) (wire.Message, error
 			return c.serveSimpleRead(ctx, request)
 		}
 	case frontend.MethodCommit:
-		if transaction := convert.DecodeSimpleCommit(data); transaction != nil {
-			return c.commit(ctx, transaction)
+		if transaction, timeout := convert.DecodeSimpleCommit(data); transaction != nil {
+			return c.commit(ctx, transaction, timeout)
 		}
 	default:
 	}

@@ -86,6 +86,10 @@ func (c *connection) executeAttempt(e *execution) error {
 	}
 
 	transaction := &txn.Transaction{Mutations: s.mutations}
+	if len(e.commands) > 1 && !s.hasBulkCommand {
+		// A connection that many callers share is no job. Its pause would also make its next merge larger.
+		txn.MarkMerged(transaction)
+	}
 	if e.watches != nil {
 		e.watches.addChecks(transaction)
 	}

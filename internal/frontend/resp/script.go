@@ -35,6 +35,8 @@ type script struct {
 	// snapshot is nil if the script reads nothing.
 	snapshot  *txn.ReadResponse
 	mutations []txn.Mutation
+	// hasBulkCommand says that the mutations of one command are a bulk write by themselves.
+	hasBulkCommand bool
 	// replies lacks the results of the adds, which belong at addOffsets.
 	replies    encoder
 	addOffsets []int
@@ -123,6 +125,7 @@ func (s *script) evaluate() error {
 		if command.isExec {
 			s.replies.writeArrayHeader(command.operationCount)
 		}
+		firstMutationIndex := len(s.mutations)
 		for end := index + command.operationCount; index < end; index++ {
 			s.evaluateOperation(&s.operations[index])
 			if s.err != nil {
@@ -132,6 +135,8 @@ func (s *script) evaluate() error {
 				return txn.ErrInvalidArgument.Withf("transaction exceeds the limit of %d operations", txn.MaxOperations)
 			}
 		}
+		written := txn.Transaction{Mutations: s.mutations[firstMutationIndex:]}
+		s.hasBulkCommand = s.hasBulkCommand || txn.IsBulkWrite(len(written.Mutations), written.GetSize())
 	}
 	return nil
 }
