@@ -1,7 +1,14 @@
 # One seed of the simulation had two traces
 
-**Open.** In one run of CI on `e1efc530`, `TestSeedDeterminesTrace` got two hashes for seed 5, on the layout `dedicated-log`: `22fcabd879a6f895` with `GOGC=200` and `dbfe64bbbc419b4e` with 50. The other 31 seeds agreed,
-and no seed violated a promise. The test keeps no logs, so the point of the divergence is unknown.
+**Found by** one run of CI, in which `TestSeedDeterminesTrace` got two hashes for seed 5. An independent model-run test found the mechanism.
 
-90 further runs of that seed, with `GOGC` from 15 to 200 and up to two per core, all had the first hash. In CI the simulator runs in the idle scheduling class, where it can wait for seconds.
-The simulated stores do not read the CPU counters of the machine, except for the limit of cache warmers, which is always 1 there. The next step is to keep both logs of a mismatch, and to repeat the seed with `-events` under such starvation.
+**Cause.** The simulator's root goroutine readied the next goroutine, and then ran the due timers. The real scheduler preempts it
+between the two a few times in a run. The readied goroutine then ran first, and a timer that it made due fired one step early.
+
+**Wrong guesses.** 90 further runs with other values of `GOGC` all agreed, and the CPU counters of the machine were suspected. At
+`f1e70ea4` no seed had such a timer, so a planted one was needed to show the mechanism there.
+
+**Fix.** The root selects the goroutine, runs the timers, and only then readies it.
+
+**Test.** The second run of each seed in `TestSeedDeterminesTrace` now forces that preemption at every step. With the former order,
+five of the first six seeds then differ, among them seed 5.
