@@ -14,6 +14,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/knownissue"
+	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/test/harness"
 	"github.com/seqkv/seqkv/test/history"
 )
@@ -48,15 +49,22 @@ func TestUpgradeInAnyOrderNeedsNoFallbackLookup(t *testing.T) {
 }
 
 // TestUpgradeInAnyOrderLosesNoEntry runs nodes that do not resend after a gap, which would hide an entry that a
-// stopping store has dropped. Its reservations defer no entry, so they have no request to resend that could be lost.
-// A failed or late read of the sequencer still defers, and the loss of that request in a gap also fails this test.
+// stopping store has dropped. Neither reservations nor detached reads defer an entry, so they have no request to resend
+// that could be lost. A read that fails or times out still defers, and the loss of that request in a gap also fails this test.
 func TestUpgradeInAnyOrderLosesNoEntry(t *testing.T) {
 	t.Parallel()
 	noDeferrals := sourcePatch{
 		"internal/sequencer/resolver/retries.go", "r.reservations.Defer(", "false && r.reservations.Defer(",
 	}
 	noResendAfterGap := sourcePatch{"internal/node/lookups.go", "h.node.lastGapTime.Store(new(time.Now()))", ""}
-	runUpgradesWithoutFallback(t, []sourcePatch{noDeferrals}, []sourcePatch{noDeferrals, noResendAfterGap})
+	noDetachedReads := sourcePatch{
+		"internal/sequencer/resolver/detachedread.go", "if b.HasExpiryChecks || r.needsExpiryChecks(b) ||", "if true ||",
+	}
+	oldPatches := []sourcePatch{noDeferrals}
+	if getPreviousVersion() >= wire.ClusterVersion6 {
+		oldPatches = append(oldPatches, noDetachedReads)
+	}
+	runUpgradesWithoutFallback(t, oldPatches, []sourcePatch{noDeferrals, noDetachedReads, noResendAfterGap})
 }
 
 func runUpgradesWithoutFallback(t *testing.T, oldPatches, newPatches []sourcePatch) {
