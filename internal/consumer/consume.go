@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/timing"
@@ -50,6 +51,8 @@ type poll struct {
 	request         *txn.ConsumeRequest
 	deadline        time.Time
 	barrierInterval time.Duration
+	// wasMember says that this call has read or written the record of its member.
+	wasMember bool
 }
 
 // runRound acts on one snapshot of the consumer. It returns neither a response nor an error if it needs another.
@@ -64,12 +67,19 @@ func (p *poll) runRound(ctx context.Context) (*txn.ConsumeResponse, error) {
 	if err := s.checkPartitions(); err != nil {
 		return nil, err
 	}
+	isMember := slices.ContainsFunc(s.members, func(member *record) bool { return member.member == p.request.Member })
+	if p.wasMember && !isMember && !p.request.Leave {
+		// The caller may have abandoned this call and left. A new record would hold partitions for a whole lease.
+		return &txn.ConsumeResponse{}, nil
+	}
+	p.wasMember = isMember
 	plan, err := s.planAssignment(p.request)
 	switch {
 	case err != nil:
 		return nil, err
 	case len(plan.writes) > 0:
-		_, err := p.commitCheckpoints(ctx, plan.writes...)
+		version, err := p.commitCheckpoints(ctx, plan.writes...)
+		p.wasMember = isMember || version != 0
 		return nil, err
 	case p.request.Leave:
 		p.streams.closeStream(newStreamKey(s, p.request.Member))
