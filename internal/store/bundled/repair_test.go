@@ -83,7 +83,13 @@ func (w *workload) writeMarkedRows() (ids []txn.ID) {
 		ids = append(ids, decisions[index].Transaction.ID)
 	}
 	sequence := w.Apply(decisions...).Sequence
-	w.applyUntil(func() (err error) {
+	// A commit log without queue entries needs about 55 batches to reach a truncation point. A checkpoint after each of
+	// them would take longer than the timeout under the race detector.
+	const maxBatchCount = 12
+	batchCount := 1
+	w.cluster.waitUntil(func() (err error) {
+		w.applyBatches(batchCount)
+		batchCount = min(2*batchCount, maxBatchCount)
 		// The log is truncated only up to a batch that a maintenance pass has seen.
 		time.Sleep(timing.MaintenanceInterval)
 		w.checkpointAll()
