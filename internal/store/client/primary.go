@@ -58,6 +58,14 @@ type link struct {
 	pings       flow.PingMeter
 	// isRunning says that the process has answered the last ping of checkRunning.
 	isRunning atomic.Bool
+	// restartedReadCount is the number of pending large reads that were first sent on another link.
+	restartedReadCount atomic.Int32
+}
+
+// hasRestartedRead reports whether a large read would lose its work a second time with l. A store that produces a large
+// result sends no fragment yet and answers heartbeats late, so that read would start again on each next link.
+func (l *link) hasRestartedRead() bool {
+	return l.restartedReadCount.Load() > 0 && l.GetIdleTime() < timing.LinkTimeout
 }
 
 // retire closes l after timing.ResponseTimeout, or later if a large reply is still arriving and its call may still wait.
@@ -179,7 +187,7 @@ func (c *Client) maintainPrimary() {
 		case <-current.Context().Done():
 		case <-heartbeat.C:
 			heartbeatCount++
-			if heartbeatCount%rebalanceHeartbeats == 0 {
+			if heartbeatCount%rebalanceHeartbeats == 0 && !current.hasRestartedRead() {
 				c.returnToPreferred(current)
 				current = c.primary.Load()
 			}
@@ -198,7 +206,7 @@ func (c *Client) maintainPrimary() {
 		// After an election every process passes at about the same time. Staying avoids resends.
 		// So does staying on a link whose heartbeat waits behind a large reply. If short stalls ended that reply, it
 		// would start again on each next link.
-		isBusy := (current.HasLargeInputSince(start) || current.IsReceivingLargeFrame()) &&
+		isBusy := (current.HasLargeInputSince(start) || current.IsReceivingLargeFrame() || current.hasRestartedRead()) &&
 			current.Context().Err() == nil && !current.isLeaving.Load()
 		if primary != current &&
 			(isBusy || (current.GetIdleTime() < time.Since(start) && c.isResponsive(current))) {

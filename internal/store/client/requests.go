@@ -142,9 +142,20 @@ func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRes
 	sent := c.send(frame, request, isLarge, call.deliver)
 	var retry <-chan struct{}
 	var lastErr error
+	isExpensive := isLarge || request.MaxBytes > lane.MaxSmallBytes
+	// countingLink, if not nil, has this read in its restartedReadCount.
+	var countingLink *link
+	releaseLink := func() {
+		if countingLink != nil {
+			countingLink.restartedReadCount.Add(-1)
+			countingLink = nil
+		}
+	}
+	defer releaseLink()
 	for {
 		select {
 		case answer := <-call.replies:
+			releaseLink()
 			c.config.Wakeups.ObserveWakeup(answer.receiveTime)
 			result, err := parseReadResult(sent.link, answer)
 			if !isRetryable(err) {
@@ -152,7 +163,7 @@ func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRes
 				call.timer.Stop()
 				c.pendingCalls.Put(call)
 				// The wait in the large lane says nothing about the link.
-				if lastErr == nil && !isLarge && request.MaxBytes <= lane.MaxSmallBytes {
+				if lastErr == nil && !isExpensive {
 					c.readLatency.Observe(time.Since(start))
 				}
 				if err == nil {
@@ -162,7 +173,12 @@ func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRes
 			}
 			lastErr, retry = err, c.RequestRetry(sent)
 		case <-retry:
+			previousLink := sent.link
 			retry, sent = nil, c.send(frame, request, isLarge, call.deliver)
+			if isExpensive && sent.link != previousLink {
+				countingLink = sent.link
+				countingLink.restartedReadCount.Add(1)
+			}
 		case <-call.timer.C:
 			age := time.Since(start)
 			if age >= timing.CallTimeout || c.IsClosed() {
