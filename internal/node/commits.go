@@ -15,6 +15,7 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/verdict"
 	"github.com/seqkv/seqkv/internal/wakeup"
+	"github.com/seqkv/seqkv/internal/wire"
 )
 
 const (
@@ -201,6 +202,7 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry, submitted *subm
 	sent := n.store.Enqueue(entry, w.deliverFailure)
 	defer func() { n.waiters.remove(w, sent.Forget()) }()
 	n.requestStoreWait()
+	firstSent := sent
 
 	// fallbackStartAge is the last age at which the delay had a known cause or a fallback was made.
 	var fallbackStartAge, lastSendAge time.Duration
@@ -213,16 +215,24 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry, submitted *subm
 	for w.timer.Reset(n.commitLatency.GetTimeout(timing.LinkTimeout)); ; {
 		select {
 		case event := <-w.events:
-			if event.result.Refusal != nil && mayHaveCopy {
+			latency := time.Since(start)
+			if event.err == nil {
+				n.limiter.Wakeups.ObserveWakeup(event.receiveTime)
+			}
+			if event.result.Refusal != nil && (mayHaveCopy || mayRelayHaveResent(ctx, start, firstSent, sent)) {
 				// The other copy may get an outcome, which a refusal would deny. The resend gets that one, or its own.
-				entry = entry.RequireOutcome()
+				if n.getState().GetClusterVersion() < wire.ClusterVersion7 {
+					// A process may be unable to decode the result of RequireOutcome.
+					ctx, cancel := context.WithDeadline(ctx, start.Add(timing.CallTimeout))
+					defer cancel()
+					return n.submitEntry(ctx, txn.EncodeQuery(entry.ID(), n.origin), submitted)
+				}
+				entry, mayHaveCopy = entry.RequireOutcome(), true
 				n.waiters.link(w)
 				wakeup.Notify(w.deferred)
 				continue
 			}
 			if event.err == nil {
-				n.limiter.Wakeups.ObserveWakeup(event.receiveTime)
-				latency := time.Since(start)
 				commitSeconds.Observe(latency.Seconds())
 				// The sequencer may have withheld a conflict.
 				if lastErr == nil && fallbackStartAge == 0 && !isLarge &&
@@ -293,6 +303,14 @@ func (n *Node) submitEntry(ctx context.Context, entry txn.Entry, submitted *subm
 			return verdict.Result{}, n.store.NewTimeoutError(ctx, lastErr)
 		}
 	}
+}
+
+// mayRelayHaveResent reports whether a relay may have appended an entry twice, as it does after a change of the leader.
+// The call that began at start has enqueued that entry only with first and last, which may be equal.
+func mayRelayHaveResent(ctx context.Context, start time.Time, first, last client.Request) bool {
+	ctx, cancel := context.WithTimeout(ctx, min(timing.LinkTimeout, timing.CallTimeout-time.Since(start)))
+	defer cancel()
+	return first.CheckEnqueuedOnce(ctx) != nil || (last != first && last.CheckEnqueuedOnce(ctx) != nil)
 }
 
 // isLateAfterGap reports whether verdicts may have been missed since sendTime, and the link has since been up for

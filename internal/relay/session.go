@@ -48,6 +48,8 @@ type session struct {
 	// enqueueCount belongs to that goroutine too.
 	enqueueCount uint64
 
+	enqueues enqueueTracker
+
 	// isArchiver says that the connection has requested the change feed.
 	isArchiver atomic.Bool
 	// isDraining says that Server.MoveNodes has told the node to leave.
@@ -115,6 +117,8 @@ func (s *session) handleFrame(frame wire.Frame) error {
 		return s.handleRead(frame)
 	case store.TypeEnqueue:
 		return s.handleEnqueue(frame)
+	case store.TypeCheckEnqueue:
+		return s.handleCheckEnqueue(frame)
 	case store.TypeHeartbeat:
 		return s.startCall(frame, s.answerHeartbeat)
 	case store.TypeRegister:
@@ -178,8 +182,16 @@ func (s *session) handleEnqueue(frame wire.Frame) error {
 		startTime = time.Now()
 	}
 	s.enqueueCount++
+	// The sequencer refuses only an entry with a read version.
+	isTracked, resendCount := s.transaction.HasReadVersion, s.server.getResendCount()
+	if isTracked {
+		s.enqueues.add(frame.RequestID)
+	}
 	s.server.backend.Enqueue(entry, func(err error) {
 		frame.Release()
+		if isTracked {
+			s.enqueues.complete(frame.RequestID, s.server.getResendCount() != resendCount)
+		}
 		if err != nil {
 			s.conn.Reply(frame, nil, err)
 		} else if !startTime.IsZero() {

@@ -93,6 +93,9 @@ const (
 	TypeCommitted
 	// TypeStripe is a pb.StripeRequest, answered with a compressed stream of pb.ChangeBatch.
 	TypeStripe
+	// TypeCheckEnqueue has the request ID (uvarint) of an earlier TypeEnqueue with a read version. It is answered once that
+	// has ended: with an empty reply, or with an error if its entry may have been appended twice. It needs protocol version 7.
+	TypeCheckEnqueue
 )
 
 // ErrNotJoined is the cause of a NewNotJoinedError of this process.

@@ -63,8 +63,8 @@ type Backend interface {
 
 	// Enqueue durably appends entry, which is valid, to some partition. It does not block. done is
 	// called exactly once, within a few seconds, and must not block. The backend retries across
-	// leader changes, and may append entry more than once. txn.ErrOverloaded and txn.ErrDiskFull
-	// mean that this call appended nothing. Queries have their own allowance.
+	// leader changes. A ResendCounter may then append entry more than once. txn.ErrOverloaded and
+	// txn.ErrDiskFull mean that this call appended nothing. Queries have their own allowance.
 	Enqueue(entry txn.Entry, done func(error))
 
 	// Watch emits the current view and then a new one after each applied Update and each change
@@ -100,6 +100,13 @@ type Backend interface {
 	PrepareShutdown(ctx context.Context) error
 
 	Close() error
+}
+
+// ResendCounter is a backend whose Enqueue can append an entry more than once.
+type ResendCounter interface {
+	// GetResendCount returns a value that differs between the call of Enqueue and that of its done, if the entry
+	// may have been appended twice. It does not block.
+	GetResendCount() uint64
 }
 
 // Limits of drain streams and batches.

@@ -54,7 +54,7 @@ func (e Entry) IsQuery() bool { return e[1] == kindQuery }
 func (e Entry) getKind() byte { return e[1] &^ flagNeedsOutcome }
 
 // RequireOutcome returns a copy of e, which is not a query, that the sequencer does not refuse. That requires cluster
-// version 6.
+// version 7.
 func (e Entry) RequireOutcome() Entry {
 	e = slices.Clone(e)
 	e[1] |= flagNeedsOutcome

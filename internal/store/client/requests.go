@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"runtime"
 	"time"
@@ -67,6 +68,24 @@ func (c *Client) send(frame wire.Frame, message wire.Message, isLarge bool, done
 // calls Forget when it has the verdict.
 func (c *Client) Enqueue(entry txn.Entry, done func(wire.Frame, error)) Request {
 	return c.send(wire.Frame{Type: store.TypeEnqueue, Body: entry}, nil, len(entry) > lane.MaxSmallBytes, done)
+}
+
+// CheckEnqueuedOnce returns an error unless the relay of r confirms that it has appended the entry at most once. r is
+// a result of Enqueue for an entry with a read version. It returns nil for a relay below protocol version 7, which cannot tell.
+func (r Request) CheckEnqueuedOnce(ctx context.Context) error {
+	if r.link.Version < wire.ClusterVersion7 {
+		return nil
+	}
+	result := make(chan error, 1)
+	frame := wire.Frame{Type: store.TypeCheckEnqueue, Body: binary.AppendUvarint(nil, r.id)}
+	defer r.link.Forget(r.link.Start(frame, nil, func(_ wire.Frame, err error) { result <- err }))
+	r.link.Flush()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // RequestRetry returns a channel that is closed when the failed request r should be sent again:

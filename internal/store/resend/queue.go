@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
@@ -39,6 +40,8 @@ type item[Record any] struct {
 // Queue is safe for concurrent use once Route is set. Its user limits the number of records.
 type Queue[Record any, Target comparable] struct {
 	Route Route[Record, Target]
+
+	resendCount atomic.Uint64
 
 	mutex       sync.Mutex
 	outstanding []*item[Record]
@@ -79,6 +82,9 @@ func (q *Queue[Record, Target]) Dispatch() {
 		if !q.Route.IsReachable(target) {
 			q.backOff()
 			break
+		}
+		if next.sendCount > 0 {
+			q.resendCount.Add(1)
 		}
 		err := q.Route.Send(target, next.record, next.sendCount, done)
 		if next.sendCount++; isRetryable(err) {
@@ -132,6 +138,9 @@ func (q *Queue[Record, Target]) removeItem(index int) {
 		q.sentCount--
 	}
 }
+
+// GetResendCount returns the number of calls of Send for records that had been sent before.
+func (q *Queue[Record, Target]) GetResendCount() uint64 { return q.resendCount.Load() }
 
 // GetOldest returns the first outstanding record, if there is one.
 func (q *Queue[Record, Target]) GetOldest() (record Record, exists bool) {

@@ -109,3 +109,13 @@ func TestDeadlineAndCloseFailRecords(t *testing.T) {
 		require.Equal(t, []string{"a1", "a2", "a3"}, f.sent)
 	})
 }
+
+func TestResendCountIncludesOnlyRepeatedSends(t *testing.T) {
+	f := newFixture("a")
+	f.callbacks[0](nil, nil)
+	require.Zero(t, f.GetResendCount())
+	f.target = "b"
+	f.submitRecord("3")
+	require.Equal(t, []string{"a1", "a2", "b2", "b3"}, f.sent)
+	require.EqualValues(t, 1, f.GetResendCount())
+}
