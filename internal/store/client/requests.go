@@ -78,12 +78,13 @@ func (r Request) CheckEnqueuedOnce(ctx context.Context) error {
 	}
 	result := make(chan error, 1)
 	frame := wire.Frame{Type: store.TypeCheckEnqueue, Body: binary.AppendUvarint(nil, r.id)}
-	defer r.link.Forget(r.link.Start(frame, nil, func(_ wire.Frame, err error) { result <- err }))
+	requestID := r.link.Start(frame, nil, func(_ wire.Frame, err error) { result <- err })
 	r.link.Flush()
 	select {
 	case err := <-result:
 		return err
 	case <-ctx.Done():
+		r.link.Forget(requestID)
 		return ctx.Err()
 	}
 }
