@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/store/bundled"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/txn"
 )
 
 // progressPrintInterval is the time between progress lines while the pending work is the same.
@@ -25,8 +27,15 @@ func applyChange(command *cobra.Command, operator *bundled.Operator, request *cl
 	if isAddition && committed.IsManual {
 		fmt.Fprintln(command.OutOrStdout(), "placement is manual, so an added store gets its share from 'seqkv cluster rebalance'")
 	}
+	var omissionErr error
+	if request.Rebalance {
+		if names := bundled.ListOmittedProcesses(committed); len(names) > 0 {
+			omissionErr = txn.ErrUnavailable.Withf("the rebalance omits stores %q, which were unreachable, stopping or out of "+
+				"disk space; repeat it once they are ready, or remove them", names)
+		}
+	}
 	if skipsWait {
-		return nil
+		return omissionErr
 	}
 	var lastPrinted time.Time
 	lastCount := 0
@@ -42,7 +51,7 @@ func applyChange(command *cobra.Command, operator *bundled.Operator, request *cl
 			return err
 		}
 	}
-	if err := operator.WaitUntilSettled(ctx, committed.Version, printProgress); err != nil {
+	if err := errors.Join(operator.WaitUntilSettled(ctx, committed.Version, printProgress), omissionErr); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "complete after %.1fs\n", time.Since(start).Seconds())

@@ -29,6 +29,11 @@ func ComputeBalancing(description *clusterpb.Description) Progress {
 	return topology.ComputeBalancing(description)
 }
 
+// ListOmittedProcesses returns the stores to which the rebalance that committed layout could not give their share.
+func ListOmittedProcesses(layout *clusterpb.Topology) []string {
+	return topology.ListOmittedProcesses(layout)
+}
+
 // GetZoneWarnings describes how the loss of a zone can be worse than that of one store. It requires that description
 // has a topology.
 func GetZoneWarnings(description *clusterpb.Description) []string {

@@ -235,17 +235,20 @@ func (c *Controller) checkDiskSpace(ctx context.Context, address string) error {
 	return err
 }
 
-// planChange modifies next as request asks, or returns the reason why that change could not complete.
+// planChange modifies next as request asks, or returns the reason why that change could not complete. See planFunc
+// for presumedNames.
 func planChange(
 	next *clusterpb.Topology, added []*clusterpb.Process, request *clusterpb.ChangeRequest,
-	view *membership.View,
+	view *membership.View, presumedNames []string,
 ) error {
 	isAvailable := func(name string) bool { return topology.AcceptsCopies(view.Reports[name]) }
 	if len(request.RemoveNames) > 0 || (request.ReplicaCount != 0 && request.ReplicaCount < next.ReplicaCount) {
 		// The processes that stay replace others. A stalled one merely delays any other change.
 		isAvailable = view.GetAvailability().CanTakeOver
 	}
-	if err := topology.PlanChange(next, added, request, isAvailable); err != nil {
+	if err := topology.PlanChange(next, added, request, func(name string) bool {
+		return isAvailable(name) || slices.Contains(presumedNames, name)
+	}); err != nil {
 		return err
 	}
 	return topology.CheckRemoval(next, request.RemoveNames, view.LastReports)
@@ -273,23 +276,27 @@ func (c *Controller) ServeChange(ctx context.Context, conn *wire.Conn, frame wir
 		}
 		added = append(added, process)
 	}
+	planner := requestPlanner{cluster: c.config.Cluster, isAwaited: isReportLate}
+	if request.Rebalance {
+		// A rebalance that omits a process fails, so it also waits for one that may have just returned or freed space.
+		planner.isAwaited = refusesCopies
+	}
 	for {
-		next := c.config.Cluster.GetOfferedTopology().CloneVT()
-		if next == nil {
-			return membership.ErrNotInitialized
-		}
-		for _, process := range added {
-			// A new process takes nodes only if there are too few relays.
-			process.IsStorageOnly = next.UsesDigests
-		}
-		if err := planChange(next, added, &request, c.config.Cluster.GetView()); err != nil {
+		_, next, err := planner.planTopology(ctx, func(next *clusterpb.Topology, view *membership.View, presumedNames []string) error {
+			for _, process := range added {
+				// A new process takes nodes only if there are too few relays.
+				process.IsStorageOnly = next.UsesDigests
+			}
+			return planChange(next, added, &request, view, presumedNames)
+		})
+		if err != nil {
 			return err
 		}
 		c.assignRoles(next, c.config.Cluster.GetView())
 		if c.config.Cluster.GetState().GetClusterVersion() >= wire.ClusterVersion6 {
 			topology.MarkBalancing(next, added, &request)
 		}
-		err := c.commitTopology(ctx, next)
+		err = c.commitTopology(ctx, next)
 		if !errors.Is(err, partition.ErrTopologyChanged) || !wakeup.Sleep(ctx, membership.TickInterval) {
 			conn.Reply(frame, next, err)
 			return nil

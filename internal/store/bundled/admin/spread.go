@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -33,21 +34,22 @@ func (c *Controller) ServeSpread(ctx context.Context, conn *wire.Conn, frame wir
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	layout, state := c.config.Cluster.GetOfferedTopology(), c.config.Cluster.GetState()
-	if layout == nil {
-		return membership.ErrNotInitialized
-	}
-	next := layout.CloneVT()
-	switch state.GetBulkLoad().GetRequestedPhase() {
-	case pb.BulkLoad_PHASE_STAGING:
-		// Another process of the load has placed it.
-	case pb.BulkLoad_PHASE_RESERVED:
-		isAvailable := c.config.Cluster.GetView().GetAvailability().CanTakeOver
-		if err := topology.PlanSpread(next, state.BulkLoad.Number, &request, c.config.MinShardBytes, isAvailable); err != nil {
-			return err
+	planner := requestPlanner{cluster: c.config.Cluster, isAwaited: isReportLate}
+	layout, next, err := planner.planTopology(ctx, func(next *clusterpb.Topology, view *membership.View, presumedNames []string) error {
+		switch load := c.config.Cluster.GetState().GetBulkLoad(); load.GetRequestedPhase() {
+		case pb.BulkLoad_PHASE_STAGING:
+			// Another process of the load has placed it.
+			return nil
+		case pb.BulkLoad_PHASE_RESERVED:
+			return topology.PlanSpread(next, load.Number, &request, c.config.MinShardBytes, func(name string) bool {
+				return view.GetAvailability().CanTakeOver(name) || slices.Contains(presumedNames, name)
+			})
+		default:
+			return txn.ErrUnavailable.Withf("the store knows of no bulk load that is beginning")
 		}
-	default:
-		return txn.ErrUnavailable.Withf("the store knows of no bulk load that is beginning")
+	})
+	if err != nil {
+		return err
 	}
 	if len(next.Shards) > len(layout.Shards) {
 		if err := c.commitTopology(ctx, next); errors.Is(err, partition.ErrTopologyChanged) {
