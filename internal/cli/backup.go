@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,7 +44,7 @@ func addStoreAddressFlag(flagSet *pflag.FlagSet, connection *clientFlags) *store
 
 func (f *storeClientFlags) findAddresses(command *cobra.Command) (addresses []string, err error) {
 	if len(f.addresses) > 0 {
-		return f.addresses, nil
+		return f.addresses, f.checkEndpointCluster(command)
 	}
 	err = f.runSession(command, func(ctx context.Context, s *session) error {
 		status, err := s.db.GetStatus(ctx)
@@ -60,8 +61,12 @@ func (f *storeClientFlags) openClient(command *cobra.Command) (*client.Client, e
 	if err != nil {
 		return nil, err
 	}
-	return f.app.openConfiguredClient(command.Context(), command.CommandPath(),
+	stores, err := f.app.openConfiguredClient(command.Context(), command.CommandPath(),
 		client.Config{Addresses: addresses, AcceptsLag: f.acceptsLag})
+	if err == nil && slices.Contains(irreversibleCommandNames, command.Name()) {
+		printTargetCluster(command, stores.GetEndpoint().GetClusterID(), f.isJSON)
+	}
+	return stores, err
 }
 
 // openStoreClient connects to one of the store processes at addresses, under the process name name.

@@ -29,6 +29,7 @@ The remaining TTL of every key shrinks by that lag, so first check that the wall
 			return err
 		}
 		defer source.Close()
+		clusterID := source.GetEndpoint().GetClusterID()
 		lag := source.GetExpiryClockLag()
 		if lag > 0 {
 			ctx, cancel := context.WithTimeout(command.Context(), advanceClockTimeout)
@@ -40,7 +41,7 @@ The remaining TTL of every key shrinks by that lag, so first check that the wall
 			}
 		}
 		seconds := float64(lag) / 1e6
-		return printResult(command.OutOrStdout(), storeFlags.isJSON, jsonObject{"advanced_seconds": seconds},
+		return printResult(command.OutOrStdout(), storeFlags.isJSON, jsonObject{"advanced_seconds": seconds, "cluster_id": clusterID},
 			fmt.Sprintf("advanced the expiry clock by %.1f s", seconds))
 	}
 	command := &cobra.Command{Use: "clock", Short: "Correct the expiry clock", GroupID: groupOperate}

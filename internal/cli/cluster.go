@@ -135,6 +135,7 @@ func (c *clusterCommand) newChangeCommand(
 				return err
 			}
 		}
+		printTargetCluster(command, operator.GetClusterID(), false)
 		return applyChange(command, operator, request, *skipsWait)
 	}
 	return command

@@ -35,8 +35,12 @@ exits with 7.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			// This can lose commits, so the stores must be named.
+			if err := c.checkEndpointCluster(command); err != nil {
+				return err
+			}
 			operator, err := c.app.newOperator(c.addresses)
 			if err == nil {
+				printTargetCluster(command, operator.GetClusterID(), false)
 				err = forceRecovery(command.Context(), operator, copyState)
 			}
 			if err == nil {
@@ -80,7 +84,7 @@ func (c *clusterCommand) waitForCommit(ctx context.Context, operator *bundled.Op
 	ctx, cancel := context.WithTimeout(ctx, recoveredCommitTimeout)
 	defer cancel()
 	config := seqkv.Config{
-		Name: "seqkv cluster recover", StoreAddresses: c.addresses, ExcludeFromLease: true,
+		Name: "seqkv cluster recover", StoreAddresses: c.addresses, RelayAddress: "none", ExcludeFromLease: true,
 		TLSDirectory: c.app.tlsDirectory, Insecure: c.app.insecure,
 	}
 	var lastErr error

@@ -33,14 +33,56 @@ func getVariableName(flagName string) string {
 	return devcluster.VariablePrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 
+// positionalArgument stands for any argument that is not a flag.
+const positionalArgument = ""
+
+// overrideRule makes the flag argumentName, if it is on the command line, override the variables of the flags in
+// overriddenNames. Those select the same thing in another way.
+type overrideRule struct {
+	// commandNames restricts the rule, unless it is empty.
+	commandNames    []string
+	argumentName    string
+	overriddenNames []string
+}
+
+var overrideRules = []overrideRule{
+	{nil, "endpoint", []string{"stores", "ask-stores"}},
+	{nil, "stores", []string{"endpoint"}},
+	{[]string{"get", "scan", "export"}, "endpoint", []string{"accept-lag"}},
+	{[]string{"history"}, "endpoint", []string{"from"}},
+	{[]string{"init"}, "stores", []string{"backend"}},
+	{[]string{"restore"}, positionalArgument, []string{"from", "input"}},
+	{[]string{"restore"}, "input", []string{"from"}},
+	{[]string{"restore"}, "from", []string{"input"}},
+	{[]string{"restore"}, "until-version", []string{"until-time"}},
+	{[]string{"restore"}, "until-time", []string{"until-version"}},
+}
+
+// isVariableUnused reports whether command ignores the variable of the flag called name because of its other flags.
+func isVariableUnused(command *cobra.Command, name string) bool {
+	flags := command.Flags()
+	if command.Name() == "import" && name == "stores" && flags.Lookup("bulk").Value.String() != "true" {
+		return true
+	}
+	return slices.ContainsFunc(overrideRules, func(rule overrideRule) bool {
+		if !slices.Contains(rule.overriddenNames, name) ||
+			(len(rule.commandNames) > 0 && !slices.Contains(rule.commandNames, command.Name())) {
+			return false
+		} else if rule.argumentName == positionalArgument {
+			return flags.NArg() > 0
+		}
+		return flags.Changed(rule.argumentName) && isOnCommandLine(flags, rule.argumentName)
+	})
+}
+
 // applyEnvironmentVariables sets each flag of command that is not on the command line from SEQKV_<FLAG>.
 func applyEnvironmentVariables(command *cobra.Command) (err error) {
 	_, startsCluster := command.Annotations[startsClusterAnnotation]
 	flags := command.Flags()
-	flags.VisitAll(func(flag *pflag.Flag) {
+	applyVariable := func(flag *pflag.Flag) {
 		variable := getVariableName(flag.Name)
 		switch value, isSet := os.LookupEnv(variable); {
-		case !isSet || flag.Changed:
+		case !isSet || flag.Changed || isVariableUnused(command, flag.Name):
 		case value == "":
 			if _, isGuard := flag.Annotations[guardAnnotation]; isGuard || slices.Contains(guardFlagNames, flag.Name) {
 				err = errors.Join(err, fmt.Errorf("%s is empty; give it a value or unset it", variable))
@@ -53,6 +95,16 @@ func applyEnvironmentVariables(command *cobra.Command) (err error) {
 				err = errors.Join(err, fmt.Errorf("%s: %w", variable, setErr))
 			}
 			_ = flags.SetAnnotation(flag.Name, fromEnvironmentAnnotation, nil)
+		}
+	}
+	// isVariableUnused depends on the value of --bulk.
+	bulkFlag := flags.Lookup("bulk")
+	if bulkFlag != nil {
+		applyVariable(bulkFlag)
+	}
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag != bulkFlag {
+			applyVariable(flag)
 		}
 	})
 	return err

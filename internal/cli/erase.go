@@ -64,6 +64,8 @@ After an error or an interrupt, run it again.`,
 			return err
 		}
 		defer stores.Close()
+		clusterID := stores.GetEndpoint().GetClusterID()
+		printTargetCluster(command, clusterID, storeFlags.isJSON)
 		config.DeleteRanges = func(ctx context.Context, ranges []txn.Range) (uint64, error) {
 			return app.deleteRanges(ctx, addresses, ranges)
 		}
@@ -74,6 +76,7 @@ After an error or an interrupt, run it again.`,
 		}
 		return printResult(command.OutOrStdout(), storeFlags.isJSON, jsonObject{
 			"version": summary.Version, "store_count": summary.StoreCount, "rewritten_object_count": summary.RewrittenObjectCount,
+			"cluster_id": clusterID,
 		}, fmt.Sprintf("erased at version %d from %d stores, and rewrote %d objects of archives and backups",
 			summary.Version, summary.StoreCount, summary.RewrittenObjectCount))
 	}
@@ -84,8 +87,9 @@ After an error or an interrupt, run it again.`,
 func (app *application) deleteRanges(ctx context.Context, addresses []string, ranges []txn.Range) (uint64, error) {
 	openContext, cancel := context.WithTimeout(ctx, storeConnectTimeout)
 	defer cancel()
+	// SEQKV_RELAY may name the relay of another cluster.
 	db, err := seqkv.Open(openContext,
-		seqkv.Config{StoreAddresses: addresses, TLSDirectory: app.tlsDirectory, ExcludeFromLease: true})
+		seqkv.Config{StoreAddresses: addresses, RelayAddress: "none", TLSDirectory: app.tlsDirectory, ExcludeFromLease: true})
 	if err != nil {
 		return 0, err
 	}

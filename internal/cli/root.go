@@ -120,7 +120,8 @@ func newRootCommand(app *application) *cobra.Command {
 		Long: `seqkv is a transactional key-value store. Start with 'seqkv dev'.
 
 Every flag can also be set as an environment variable: --tls-dir is SEQKV_TLS_DIR.
-The exception is the flags with which 'dev' and 'bench' select a cluster.`,
+The exception is the flags with which 'dev' and 'bench' select a cluster. An argument overrides
+every variable that selects another cluster: with --endpoint, SEQKV_STORES is ignored.`,
 		Version:       buildinfo.GetVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,

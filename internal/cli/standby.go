@@ -82,6 +82,9 @@ func (app *application) setStandbyRun(command *cobra.Command, role string, run f
 			return err
 		}
 		defer cluster.Client.Close()
+		if isReadOnly := command.Name() == "status" || command.Name() == "lost-commits"; !isReadOnly {
+			printTargetCluster(command, cluster.Client.GetEndpoint().GetClusterID(), *isJSON)
+		}
 		return run(ctx, standbyRun{cluster: cluster, output: command.OutOrStdout(), isJSON: *isJSON})
 	}
 	return command
@@ -115,7 +118,10 @@ func (r standbyRun) printStatus(ctx context.Context) error {
 		lines = append(lines, fmt.Sprintf("the former primary %q is not fenced yet, and may take commits", status.UnfencedClusterID))
 	}
 	if r.isJSON {
-		lines = []string{formatJSON(status)}
+		lines = []string{formatJSON(struct {
+			standby.Status
+			ClusterID string `json:"cluster_id"`
+		}{status, r.cluster.Client.GetEndpoint().GetClusterID()})}
 	}
 	_, err = fmt.Fprintln(r.output, strings.Join(lines, "\n"))
 	return err
@@ -200,7 +206,10 @@ the promoted cluster reaches it, and those are lost too.`,
 			return err
 		}
 		return printResult(r.output, r.isJSON,
-			jsonObject{"last_version": promotion.LastVersion, "base_version": promotion.BaseVersion},
+			jsonObject{
+				"last_version": promotion.LastVersion, "base_version": promotion.BaseVersion,
+				"cluster_id": r.cluster.Client.GetEndpoint().GetClusterID(),
+			},
 			fmt.Sprintf("promoted with the commits through version %d; versions continue after %d", promotion.LastVersion,
 				promotion.BaseVersion))
 	})

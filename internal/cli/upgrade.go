@@ -29,13 +29,14 @@ That turns new stored formats on. Older binaries are refused afterwards, so this
 			return err
 		}
 		defer source.Close()
+		clusterID := source.GetEndpoint().GetClusterID()
 		ctx, cancel := context.WithTimeout(command.Context(), finalizeTimeout)
 		defer cancel()
 		version, err := upgrade.Finalize(ctx, source)
 		if err != nil {
 			return err
 		}
-		return printResult(command.OutOrStdout(), storeFlags.isJSON, jsonObject{"cluster_version": version},
+		return printResult(command.OutOrStdout(), storeFlags.isJSON, jsonObject{"cluster_version": version, "cluster_id": clusterID},
 			fmt.Sprintf("cluster version is %d", version))
 	}
 	command := &cobra.Command{Use: "upgrade", Short: "Complete a rolling upgrade", GroupID: groupOperate}

@@ -30,6 +30,9 @@ func NewOperator(endpoint *wire.Endpoint, addresses []string) *Operator {
 	return &Operator{endpoint: endpoint, addresses: addresses}
 }
 
+// GetClusterID returns the ID of the only cluster that accepts the operator, or "" if any does.
+func (o *Operator) GetClusterID() string { return o.endpoint.GetClusterID() }
+
 func (o *Operator) call(
 	ctx context.Context,
 	timeout time.Duration,
