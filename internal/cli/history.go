@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -40,6 +41,8 @@ type historyCommand struct {
 	scan           *txn.ScanAsOfRequest
 	id             txn.ID
 	output, stderr io.Writer
+	// wallClock is that of Environment.
+	wallClock func() time.Time
 }
 
 func newHistoryCommand(app *application) *cobra.Command {
@@ -54,7 +57,7 @@ func newHistoryCommand(app *application) *cobra.Command {
 		GroupID: groupData,
 		Args:    cobra.MaximumNArgs(1),
 	}
-	h := &historyCommand{client: app.addClientFlags(command)}
+	h := &historyCommand{client: app.addClientFlags(command), wallClock: app.WallClock}
 	source, flags := addLocationFlags(command, "from"), command.Flags()
 	flags.StringVar(&h.key, "key", "", "print the changes of this key instead of a prefix")
 	flags.StringVar(&h.since, "since", "", "omit commits before this time (RFC 3339)")
@@ -190,19 +193,23 @@ func (h *historyCommand) printTransaction(ctx context.Context, reader *archive.R
 		})
 	}
 	if err == nil && !isFound {
-		return &exitError{code: exitNotFound, cause: fmt.Errorf("the archive has no changes of transaction %s", h.id)}
+		err = reader.VisitHistory(ctx, clusterID, txn.HistoryRequest{MinVersion: math.MaxUint64}, func(page *txn.HistoryResponse) error {
+			return &exitError{code: exitNotFound, cause: fmt.Errorf("the archive has no changes of transaction %s; %s",
+				h.id, describeArchiveEnd(page))}
+		})
 	}
 	return err
 }
 
-// printResult goes on past versions that the archive has lost, and then returns an error that names them.
+// printResult goes on past versions that the archive has lost or has not reached, and then returns an error that
+// names them.
 func (h *historyCommand) printResult(ctx context.Context, source historySource) error {
 	if h.scan != nil {
 		return h.printRows(ctx, source)
 	}
 	var missing error
 	count, isFirst := uint(0), true
-	err := source.visitPages(ctx, h.request, func(page *txn.HistoryResponse) error {
+	isEndMissing, err := h.visitCurrentPages(ctx, source, func(page *txn.HistoryResponse) error {
 		if isFirst && page.StartVersion >= max(h.request.MinVersion, 1) && page.StartTime > h.request.Since {
 			fmt.Fprintf(h.stderr, "the archived log begins after %s\n", archive.Position{Version: page.StartVersion, Time: page.StartTime})
 		}
@@ -219,7 +226,11 @@ func (h *historyCommand) printResult(ctx context.Context, source historySource) 
 		return nil
 	})
 	if errors.Is(err, errLimitReached) {
-		err = nil
+		// With the oldest first, the versions after the archive's end would not have been printed.
+		err, isEndMissing = nil, isEndMissing && h.isNewestFirst
+	}
+	if isEndMissing {
+		missing = errors.Join(missing, errPeriodAfterArchive)
 	}
 	return errors.Join(err, missing)
 }
