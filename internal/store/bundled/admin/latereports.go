@@ -28,9 +28,11 @@ type requestPlanner struct {
 	pollCount int
 }
 
-// isReportLate reports whether the process with name is silent, although it is not lost and had disk space.
+// isReportLate reports whether the process with name is silent, although it is not lost and had disk space, or
+// has missed the reports of the commit log, as after a pause.
 func isReportLate(view *membership.View, name string) bool {
-	return !view.IsLive(name) && !slices.Contains(view.Lost, name) && !view.LastReports[name].GetIsDiskFull()
+	return (!view.IsLive(name) || view.GetAvailability().IsCutFromLog(name)) && !slices.Contains(view.Lost, name) &&
+		!view.LastReports[name].GetIsDiskFull()
 }
 
 // refusesCopies reports whether the process with name is silent, stopping or out of disk space.

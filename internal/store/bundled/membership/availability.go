@@ -166,6 +166,8 @@ func (a Availability) describeObstacle(name string) string {
 		return "out of disk space"
 	case isStorageBehind(report):
 		return "behind the log"
+	case a.IsCutFromLog(name):
+		return "cut off from the commit log"
 	case IsWarming(report):
 		return "loading its cache"
 	default:

@@ -12,11 +12,11 @@ import (
 // Stops, rebuilds and changes of members all count on a copy or a voter only if it could take over now. A process
 // that answers may still be unable to.
 
-// CanTakeOver reports whether the process with name accepts copies, and neither its storage nor one of its voters is
-// stalled.
+// CanTakeOver reports whether the process with name accepts copies and hears the commit log, and neither its storage
+// nor one of its voters is stalled.
 func (a Availability) CanTakeOver(name string) bool {
 	report := a.Reports[name]
-	return topology.AcceptsCopies(report) && !isStorageBehind(report) &&
+	return topology.AcceptsCopies(report) && !isStorageBehind(report) && !a.IsCutFromLog(name) &&
 		!slices.ContainsFunc(report.Replicas, func(replica *clusterpb.ReplicaReport) bool {
 			return replica.Role == string(consensus.RoleFollower) && a.isVoterStalled(name, replica.Partition)
 		})
@@ -25,6 +25,28 @@ func (a Availability) CanTakeOver(name string) bool {
 // isStorageBehind reports whether the storage of the sender of report has caught up once, but no longer keeps up.
 func isStorageBehind(report *clusterpb.Report) bool {
 	return report.Lag != LagReplaying && report.Lag > timing.WarningDelay.Microseconds()
+}
+
+// IsCutFromLog reports whether the process with name is live, but hears none of the current replicas of the commit log,
+// or none of the live ones while no replica is current. It then learns of no batch, and so reports no lag.
+func (a Availability) IsCutFromLog(name string) bool {
+	unreachableNames := a.Reports[name].GetUnreachableNames()
+	if len(unreachableNames) == 0 || a.Topology == nil {
+		return false
+	}
+	var liveNames, currentNames []string
+	for _, holder := range topology.GetHolders(a.Topology.Partitions[0].Placement) {
+		if report := a.Reports[holder]; topology.FindReplicaReport(report, 0).GetIsCurrent() {
+			currentNames = append(currentNames, holder)
+		} else if report != nil {
+			liveNames = append(liveNames, holder)
+		}
+	}
+	if len(currentNames) == 0 {
+		currentNames = liveNames
+	}
+	return len(currentNames) > 0 &&
+		!slices.ContainsFunc(currentNames, func(holder string) bool { return !slices.Contains(unreachableNames, holder) })
 }
 
 // isVoterStalled reports whether a leader of partition lists the process with name as unable to help it commit.
@@ -78,7 +100,7 @@ func (a Availability) hasDiskSpace(shard *clusterpb.Shard) bool {
 
 // isCopyCurrent reports whether the process with name has a copy of shard that keeps up.
 func (a Availability) isCopyCurrent(name string, shard *clusterpb.Shard) bool {
-	return hasRunningCopy(a.Reports[name], shard) && !a.isCopyStalled(name, shard)
+	return hasRunningCopy(a.Reports[name], shard) && !a.isCopyStalled(name, shard) && !a.IsCutFromLog(name)
 }
 
 // ListUnreachableNames returns the value of Report.UnreachableNames. With digests it has only holders of partitions.

@@ -18,7 +18,7 @@ type importSource struct {
 	address string
 	extents topology.ExtentSet
 	loss    *clusterpb.Loss
-	// isSlow is Report.HasSlowTables.
+	// isSlow is Report.HasSlowTables, or that the peer is cut off from the commit log.
 	isSlow bool
 }
 
@@ -29,7 +29,8 @@ func (c *Config) findSources(extent *clusterpb.Extent) (sources []importSource) 
 		if name != c.Name && report.Lag != membership.LagReplaying &&
 			topology.FindExtent(report.Extents, extent) != nil {
 			sources = append(sources, importSource{
-				address: view.Peers[name].Address, extents: report.Extents, loss: report.Loss, isSlow: report.HasSlowTables,
+				address: view.Peers[name].Address, extents: report.Extents, loss: report.Loss,
+				isSlow: report.HasSlowTables || view.GetAvailability().IsCutFromLog(name),
 			})
 		}
 	}
