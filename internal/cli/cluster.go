@@ -101,6 +101,7 @@ continue if the command is interrupted.`,
 		c.newAbandonLoadCommand(),
 		c.newCanStopCommand(),
 		c.newRecoverCommand(),
+		c.newCompareCommand(),
 	)
 	return command
 }

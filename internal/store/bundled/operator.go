@@ -14,6 +14,9 @@ type Operator = admin.Operator
 // Progress is the work that separates a cluster from its topology.
 type Progress = topology.Progress
 
+// Difference is a key whose rows differ between the copies of its shard.
+type Difference = admin.Difference
+
 // NewOperator returns an Operator that uses the first of addresses that accepts a connection.
 func NewOperator(endpoint *wire.Endpoint, addresses []string) *Operator {
 	return admin.NewOperator(endpoint, addresses)
