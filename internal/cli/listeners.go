@@ -17,9 +17,14 @@ import (
 // newEndpoint returns the identity of this process on internal links, with mutual TLS if
 // --tls-dir is set.
 func (app *application) newEndpoint(name string) (*wire.Endpoint, error) {
+	return app.newEndpointWith(name, security.LoadIdentity)
+}
+
+// newEndpointWith is newEndpoint with loadIdentity for the certificates.
+func (app *application) newEndpointWith(name string, loadIdentity func(directory string) (*security.Identity, error)) (*wire.Endpoint, error) {
 	endpoint := &wire.Endpoint{Name: name}
 	if app.tlsDirectory != "" {
-		identity, err := security.LoadIdentity(app.tlsDirectory)
+		identity, err := loadIdentity(app.tlsDirectory)
 		if err != nil {
 			return nil, fmt.Errorf("--tls-dir: %w", err)
 		}

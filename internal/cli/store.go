@@ -19,6 +19,7 @@ import (
 	"github.com/seqkv/seqkv/internal/buildinfo"
 	"github.com/seqkv/seqkv/internal/node"
 	"github.com/seqkv/seqkv/internal/platform"
+	"github.com/seqkv/seqkv/internal/security"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled"
 	"github.com/seqkv/seqkv/internal/storeprocess"
@@ -147,7 +148,7 @@ SIGTERM waits for recovering peers, hands over leadership and moves the nodes to
 		if err != nil {
 			return err
 		}
-		if settings.endpoint, err = app.newEndpoint(*name); err != nil {
+		if settings.endpoint, err = app.newEndpointWith(*name, security.LoadStoreIdentity); err != nil {
 			return err
 		}
 		listener, err := app.listenInternal("--listen", *listenAddress)

@@ -110,7 +110,24 @@ type Identity struct {
 }
 
 // LoadIdentity reads AuthorityFile, CertificateFile and KeyFile in directory.
-func LoadIdentity(directory string) (*Identity, error) {
+func LoadIdentity(directory string) (*Identity, error) { return loadIdentity(directory, false) }
+
+// LoadStoreIdentity is LoadIdentity for a store process. It neither loads nor reloads a certificate with which that could
+// accept no internal link.
+func LoadStoreIdentity(directory string) (*Identity, error) { return loadIdentity(directory, true) }
+
+// checkStoreCertificate returns an error unless the name and the key usages of certificate suit a store process.
+func checkStoreCertificate(certificate *x509.Certificate) error {
+	usages := certificate.ExtKeyUsage
+	if IsNodeCertificate(certificate) {
+		return fmt.Errorf("a store needs the cluster certificate, with the DNS name %s, but this one has %q", PeerName, certificate.DNSNames)
+	} else if len(usages) > 0 && !slices.Contains(usages, x509.ExtKeyUsageServerAuth) && !slices.Contains(usages, x509.ExtKeyUsageAny) {
+		return errors.New("a store needs a certificate with the key usage serverAuth")
+	}
+	return nil
+}
+
+func loadIdentity(directory string, isStore bool) (*Identity, error) {
 	authority, err := LoadAuthority(directory)
 	if err != nil {
 		return nil, err
@@ -118,6 +135,9 @@ func LoadIdentity(directory string) (*Identity, error) {
 	certificatePath, keyPath := filepath.Join(directory, CertificateFile), filepath.Join(directory, KeyFile)
 	certificate, err := newReloader(func(contents [][]byte) (*tls.Certificate, error) {
 		pair, err := tls.X509KeyPair(contents[0], contents[1])
+		if err == nil && isStore {
+			err = checkStoreCertificate(pair.Leaf)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%s and %s: %w", certificatePath, keyPath, err)
 		}
