@@ -282,7 +282,7 @@ func (c *Controller) ServeChange(ctx context.Context, conn *wire.Conn, frame wir
 		planner.isAwaited = refusesCopies
 	}
 	for {
-		_, next, err := planner.planTopology(ctx, func(next *clusterpb.Topology, view *membership.View, presumedNames []string) error {
+		offered, next, err := planner.planTopology(ctx, func(next *clusterpb.Topology, view *membership.View, presumedNames []string) error {
 			for _, process := range added {
 				// A new process takes nodes only if there are too few relays.
 				process.IsStorageOnly = next.UsesDigests
@@ -290,6 +290,8 @@ func (c *Controller) ServeChange(ctx context.Context, conn *wire.Conn, frame wir
 			return planChange(next, added, &request, view, presumedNames)
 		})
 		if err != nil {
+			return err
+		} else if err := c.checkShardLimit(offered, next); err != nil {
 			return err
 		}
 		c.assignRoles(next, c.config.Cluster.GetView())

@@ -20,12 +20,13 @@ import (
 
 // lateReportCluster is a Cluster whose first lateViewCount views lack the report of lateName.
 type lateReportCluster struct {
-	mutex         sync.Mutex
-	layout        *clusterpb.Topology
-	lateName      string
-	lostNames     []string
-	lateViewCount int
-	viewCount     int
+	mutex          sync.Mutex
+	layout         *clusterpb.Topology
+	lateName       string
+	lostNames      []string
+	lateViewCount  int
+	viewCount      int
+	clusterVersion uint32
 }
 
 func (c *lateReportCluster) GetView() *membership.View {
@@ -43,7 +44,9 @@ func (c *lateReportCluster) GetView() *membership.View {
 }
 
 func (c *lateReportCluster) GetState() *pb.State {
-	return &pb.State{BulkLoad: &pb.BulkLoad{Number: 1, RequestedPhase: pb.BulkLoad_PHASE_RESERVED}}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return &pb.State{ClusterVersion: c.clusterVersion, BulkLoad: &pb.BulkLoad{Number: 1, RequestedPhase: pb.BulkLoad_PHASE_RESERVED}}
 }
 
 func (c *lateReportCluster) GetOfferedTopology() *clusterpb.Topology {

@@ -79,6 +79,7 @@ func (l *leaderState) planTopology(ctx context.Context, view *membership.View) *
 		queueing := l.config.TakeProposalDuration() - 2*membership.GetDelay(view.Local)
 		l.queueSizer.PlanRound(next, view.Reports, queueing, now)
 	}
+	l.planner.ShardLimit = l.getShardLimit()
 	select {
 	case usages := <-l.usages:
 		l.usages = nil

@@ -133,7 +133,7 @@ func (p *Planner) newRound(
 	groupSize := float64(len(r.processes)) / float64(topology.ReplicaCount)
 	minWeight := weight{dimensionBytes: p.minShardBytes, dimensionLoad: p.minShardBytes / bytesPerLoad}
 	for dimension, sum := range total {
-		r.splitWeight[dimension] = max(sum/min(groupSize*shardsPerProcess[dimension], maxDivisor), minWeight[dimension])
+		r.splitWeight[dimension] = max(sum/min(groupSize*shardsPerProcess[dimension], float64(p.ShardLimit/shardLimitDivisor)), minWeight[dimension])
 		mean[dimension] = max(sum/groupSize, minMeanShards*minWeight[dimension])
 		r.isInUse = r.isInUse || (dimension != dimensionSlots && sum > minWeight[dimension])
 	}
@@ -384,7 +384,7 @@ func (r *round) colocate(moved, fixed *measuredShard) {
 	if moved.weight[dimensionBytes] > fixed.weight[dimensionBytes] {
 		moved, fixed = fixed, moved
 	}
-	if moved.weight[dimensionBytes] > r.splitBytes/mergeMoveDivisor && len(r.shards) < MaxShards/2 {
+	if moved.weight[dimensionBytes] > r.splitBytes/mergeMoveDivisor && len(r.shards) < r.ShardLimit/2 {
 		return
 	}
 	sources := slices.DeleteFunc(slices.Clone(moved.Placement.Members), func(name string) bool {

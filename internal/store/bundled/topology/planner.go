@@ -31,10 +31,11 @@ const (
 	bytesPerLoad = 16 << 10
 	// BytesPerKey is the bytes of a value that count as one more key in the load.
 	BytesPerKey = 256
-	// maxDivisor keeps the shards of a very large cluster within MaxShards.
-	maxDivisor = MaxShards / 4
-	// maxAutomaticShards leaves some shards to the operator.
-	maxAutomaticShards = MaxShards - 32
+	// shardLimitDivisor keeps the shards of a very large cluster within Planner.ShardLimit.
+	shardLimitDivisor = 4
+	// maxAutomaticShards leaves operatorShardCount shards to the operator.
+	operatorShardCount = 32
+	maxAutomaticShards = MaxShards - operatorShardCount
 	// Neighbors are merged once their sum has been below 1/mergeDivisor of the split weight for mergeRounds.
 	mergeDivisor = 3
 	mergeRounds  = 60
@@ -59,6 +60,9 @@ const (
 
 // Planner has what one round needs to know of the earlier ones. Its results depend only on its inputs.
 type Planner struct {
+	// ShardLimit is MaxShards, unless the owner lowers it.
+	ShardLimit int
+
 	minShardBytes float64
 	round         int
 	sizes         ShardSizes
@@ -95,6 +99,7 @@ type copyID struct{ start, name string }
 func NewPlanner(minShardBytes int64) *Planner {
 	return &Planner{
 		minShardBytes: float64(minShardBytes), splitBytes: float64(minShardBytes), arrivals: make(map[copyID]int),
+		ShardLimit: MaxShards,
 	}
 }
 
@@ -243,7 +248,7 @@ func (r *round) findSplits(factor float64) (splits []plannedSplit) {
 		})
 		// A shard may grow faster than it is imported.
 		canSplit := len(shard.incoming) == 0 || isHeavy(dimensionBytes)
-		if index >= 0 && canSplit && len(r.shards)+len(splits) < maxAutomaticShards {
+		if index >= 0 && canSplit && len(r.shards)+len(splits) < r.ShardLimit-operatorShardCount {
 			splits = append(splits, plannedSplit{shard, candidates[index]})
 		}
 	}
