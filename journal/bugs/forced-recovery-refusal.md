@@ -8,7 +8,7 @@
 
 **Fix.** A replica of the commit log that is not current reports an upper bound of its last batch, which counts each unapplied record as one. Before it forces anything, each replica refuses if storage is beyond all bounds and some shard lacks that batch. A refusal after the fence now says that the missing replicas are excluded, and that their directories should be kept.
 
-**What remains, by reasoning.** The refusal still follows the fence if storage is ahead by no more than the unapplied records, if a shard has no running copy, if a replica runs an earlier release, or if [queue entries are missing](forced-recovery-missing-entries.md). A store that returns then still exits and asks for an empty directory.
+**What remains, by reasoning.** The refusal still follows the fence if storage is ahead by no more than the unapplied records, if a shard has no running copy, if a replica runs an earlier release, or if [queue entries are missing](forced-recovery-missing-entries.md). A store that returns then still exits, and cannot contribute its commits. Its message says to keep the directory while the cluster does not serve; it used to ask for an empty one at once.
 
 **Test.** `TestRefusedRecoveryLetsMissingReplicaReturn`.
 

@@ -175,7 +175,9 @@ func (r *replica) handleFetchReply(reply *logpb.Message) {
 	case reply.Reject && state.previousIndex <= r.commit:
 		r.err = fmt.Errorf(
 			"committed entry %d is missing from the newer log at %s, as happens after a forced recovery: "+
-				"empty the data directory of replica %q and start it again", state.previousIndex, state.source, r.name)
+				"this directory may have the only copy of some commits, so keep it unchanged while the cluster does not "+
+				"serve; once it serves, save a copy, empty the data directory of replica %q and start it again",
+			state.previousIndex, state.source, r.name)
 		return
 	case reply.Reject:
 		state.previousIndex = r.commit

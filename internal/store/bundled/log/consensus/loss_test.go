@@ -179,6 +179,7 @@ func TestDiscardedMembershipRemovesNoReplica(t *testing.T) {
 			require.NotContains(t, fmt.Sprint(node.getStatus().Members), spare.config.Name)
 		}
 		require.ErrorContains(t, err, "empty the data directory")
+		require.ErrorContains(t, err, "keep it unchanged while the cluster does not serve")
 	}
 }
 
