@@ -103,7 +103,7 @@ func (c *clusterCommand) waitForCommit(ctx context.Context, operator *bundled.Op
 			lastErr = err
 		}
 		if !wakeup.Sleep(ctx, commitRetryDelay) {
-			return txn.ErrUnavailable.Withf("the replicas in --stores have recovered, but the cluster has not committed "+
+			return txn.ErrUnavailable.Withf("no store in --stores has refused the recovery, but the cluster has not committed "+
 				"and read back a batch within %s: %v\nSee 'seqkv status --ask-stores'", recoveredCommitTimeout, lastErr)
 		}
 	}
