@@ -101,6 +101,7 @@ continue if the command is interrupted.`,
 		c.newAbandonLoadCommand(),
 		c.newCanStopCommand(),
 		c.newRecoverCommand(),
+		c.newCompareCommand(),
 	)
 	return command
 }
@@ -135,6 +136,7 @@ func (c *clusterCommand) newChangeCommand(
 				return err
 			}
 		}
+		printTargetCluster(command, operator.GetClusterID(), false)
 		return applyChange(command, operator, request, *skipsWait)
 	}
 	return command
