@@ -45,7 +45,8 @@ func newConn(address net.Addr, memory int, sockets [2]int, outputDirection int) 
 			if c.readCount, c.readErr = c.input.read(c.readData); c.readCount > 0 || c.readErr != nil {
 				return true
 			}
-			if c.ReceiveWakeups(); !c.PollInput(true) {
+			// The network poller is edge-triggered, and the peer's close can follow a wake-up within one edge.
+			if !c.ReceiveWakeups() && !c.PollInput(true) {
 				return false
 			}
 		}
@@ -87,13 +88,11 @@ func (c *Conn) PollInput(requestsWakeup bool) bool {
 // GetWakeupSocket returns the socket that a wake-up or the peer's exit makes readable.
 func (c *Conn) GetWakeupSocket() syscall.RawConn { return c.inputSocket }
 
-// ReceiveWakeups reads GetWakeupSocket without blocking.
-func (c *Conn) ReceiveWakeups() {
+// ReceiveWakeups reads GetWakeupSocket once, without blocking. If it returns true, the socket may still be readable.
+func (c *Conn) ReceiveWakeups() (hasReceived bool) {
 	c.input.mutex.Lock()
 	defer c.input.mutex.Unlock()
-	if c.input.header != nil {
-		c.input.callSocket(unix.SYS_RECVFROM, maxWakeupsPerCall)
-	}
+	return c.input.header != nil && c.input.callSocket(unix.SYS_RECVFROM, maxWakeupsPerCall)
 }
 
 // WriteNonblocking returns how many bytes of data fit. An error counts as zero bytes, and Write reports it.

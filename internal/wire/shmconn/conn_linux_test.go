@@ -123,3 +123,16 @@ func TestDialFailsWithoutAnswerOrMemory(t *testing.T) {
 	_, err = Dial(t.Context(), name)
 	require.ErrorContains(t, err, "sent 0 descriptors")
 }
+
+// The network poller is edge-triggered, so nothing would wake a Read that waits after the peer's close.
+func TestReadDoesNotWaitIfWakeupPrecedesClose(t *testing.T) {
+	client, server := connectPair(t)
+	require.False(t, server.PollInput(true))
+	require.Equal(t, 1, client.WriteNonblocking([]byte{1}))
+	require.NoError(t, client.Close())
+	_, err := io.ReadFull(server, make([]byte, 1))
+	require.NoError(t, err)
+	server.readData = make([]byte, 1)
+	require.True(t, server.attemptRead(0))
+	require.ErrorIs(t, server.readErr, io.EOF)
+}

@@ -72,12 +72,13 @@ func (e *ringEnd) close() {
 }
 
 // callSocket does not block, and does not notify the Go scheduler. It requires e.mutex.
-func (e *ringEnd) callSocket(number uintptr, byteCount int) {
+func (e *ringEnd) callSocket(number uintptr, byteCount int) (hasTransferred bool) {
 	count, _, errno := syscall.RawSyscall6(number, e.descriptor, uintptr(unsafe.Pointer(&e.wakeups)), uintptr(byteCount),
 		syscall.MSG_DONTWAIT|syscall.MSG_NOSIGNAL, 0, 0)
 	if count == 0 || (errno != 0 && errno != syscall.EAGAIN && errno != syscall.EINTR) {
 		e.err = io.EOF
 	}
+	return errno == 0 && count > 0
 }
 
 func (e *ringEnd) wakePeer(isWaiting *atomic.Bool) {
