@@ -59,8 +59,17 @@ func (g *Gate) releaseSlot() {
 	}
 }
 
-// WrapConn returns the connection to pass to tls.Server.
+// WrapConn returns the connection to pass to tls.Server. The caller must close that, or the TLS connection, even if it
+// has closed conn: a failed handshake can hold its slot until then.
 func (g *Gate) WrapConn(conn net.Conn) net.Conn { return &gatedConn{Conn: conn, gate: g} }
+
+// UnwrapConn returns the argument of WrapConn if conn is its result and can no longer hold a slot, and otherwise conn.
+func UnwrapConn(conn net.Conn) net.Conn {
+	if gated, ok := conn.(*gatedConn); ok && gated.isPastHello.Load() {
+		return gated.Conn
+	}
+	return conn
+}
 
 // gatedConn holds a slot from each read of the ClientHello to its next read or write. That covers the key exchange and
 // the signature, and no wait for the client.

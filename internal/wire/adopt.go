@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/tlsgate"
 )
 
 // Adopt returns a Conn on conn, whose handshake another protocol has completed. service and peerName
@@ -22,7 +23,7 @@ func Adopt(conn net.Conn, service, peerName string) *Conn {
 // adoptSocket puts the socket below TLS where it can. Above it, every write needs a goroutine.
 func adoptSocket(conn net.Conn) (*socket, net.Conn) {
 	if secured, ok := conn.(*tls.Conn); ok {
-		if raw, ok := secured.NetConn().(*rawConn); ok {
+		if raw, ok := tlsgate.UnwrapConn(secured.NetConn()).(*rawConn); ok {
 			return raw.redirectWrites(), secured
 		}
 	}

@@ -241,7 +241,10 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) {
 			socket := newSocket(raw)
 			var stream net.Conn = socket
 			if e.ServerTLS != nil {
-				stream = tls.Server(gate.WrapConn(socket), e.ServerTLS)
+				gated := gate.WrapConn(socket)
+				// Conn.Close closes only socket, and a handshake that fails without an alert still has its slot.
+				defer gated.Close()
+				stream = tls.Server(gated, e.ServerTLS)
 			}
 			conn := newConn(socket, stream)
 			defer conn.Close()
