@@ -102,6 +102,14 @@ func (s *subscriberSet) listMemberAddresses() (addresses []string) {
 	return addresses[:min(len(addresses), MaxConcurrentSeeds)]
 }
 
+// getStoreName returns the name of the peer of conn, or "" for the relay of a host, which may have a store's name.
+func getStoreName(conn *wire.Conn) string {
+	if conn.Peer.Service == transport.RelayServiceName {
+		return ""
+	}
+	return conn.Peer.Name
+}
+
 // PublishReport sends report to the subscribers whose interval has passed, or for which a change cannot wait. It
 // follows PublishView.
 func (t *Tracker) PublishReport(now time.Time, report *clusterpb.Report, layout *clusterpb.Topology) {
@@ -118,7 +126,7 @@ func (t *Tracker) PublishReport(now time.Time, report *clusterpb.Report, layout 
 	t.subscribers.mutex.Lock()
 	defer t.subscribers.mutex.Unlock()
 	for conn, s := range t.subscribers.byConn {
-		name := conn.Peer.Name
+		name := getStoreName(conn)
 		isPaced := plan.isStorageOnly || plan.processes[name].GetIsStorageOnly()
 		interval, sendTime := getReportInterval(isPaced), t.readPhaseClock(now)
 		if isPaced && !plan.isStorageOnly {
