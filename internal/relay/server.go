@@ -48,7 +48,8 @@ type Server struct {
 	view  atomic.Pointer[pb.View]
 	// isMovingNodes is set by MoveNodes, and isDraining by Drain.
 	isMovingNodes, isDraining atomic.Bool
-	// isAvoided says that isBackendAvoided has held for timing.ResponseTimeout, or since the start.
+	// isAvoided says that isBackendAvoided has held for timing.ResponseTimeout, or since the start, or that the
+	// process is cut off from the sequencer.
 	isAvoided atomic.Bool
 	// lastPreferred belongs to the goroutine of Run.
 	lastPreferred time.Time
@@ -65,6 +66,8 @@ type Server struct {
 	progress progressTracker
 	erasures erasureState
 	verdicts *verdict.Relay
+	// verdictLoss is updated by the goroutine of Run.
+	verdictLoss verdictLossDetector
 	// sources has the verdict links of a host's relay, and hosts their other end in a store process. Each may be nil.
 	sources   *verdict.LinkSet
 	hosts     *verdict.Hosts
@@ -154,7 +157,9 @@ func (s *Server) Run(ctx context.Context) {
 	}
 	for s.awaitTick(ctx, timing.TickInterval) {
 		s.tickArbiter(ctx)
-		s.updateAvoidance(time.Now())
+		now := time.Now()
+		s.updateVerdictLoss(now)
+		s.updateAvoidance(now)
 		s.updateRoundInterval()
 	}
 }
@@ -174,7 +179,7 @@ func (s *Server) updateAvoidance(now time.Time) {
 	}
 	// The delay covers an election, in which no process is ready. The nodes that leave the failed leader would
 	// otherwise wait for a better process after it has ended.
-	s.isAvoided.Store(now.Sub(s.lastPreferred) > timing.ResponseTimeout)
+	s.isAvoided.Store(now.Sub(s.lastPreferred) > timing.ResponseTimeout || s.verdictLoss.isCutOff.Load())
 }
 
 // isBackendAvoided reports whether nodes should prefer another process.
@@ -318,6 +323,9 @@ func (s *Server) stampView() *pb.View {
 	view := s.view.Load().CloneVT()
 	reading := s.backend.ReadClock()
 	view.Time, view.SteadyDuration = reading.Time, reading.Steady.Microseconds()
+	if s.verdictLoss.isCutOff.Load() {
+		setMaxPenalty(view, s.endpoint.Address)
+	}
 	return view
 }
 
@@ -330,6 +338,9 @@ func (s *Server) CheckServing() error {
 	if s.store == nil {
 		if err := s.backend.CheckReady(); err != nil {
 			return err
+		}
+		if s.verdictLoss.isCutOff.Load() {
+			return txn.ErrUnavailable.Withf("relay %q gets no verdicts from the sequencer", s.endpoint.Name)
 		}
 	}
 	if s.view.Load() == nil {

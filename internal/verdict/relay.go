@@ -151,6 +151,13 @@ func (r *Relay) receiveVerdicts(conn *wire.Conn, frame wire.Frame) []store.Verdi
 	return verdicts
 }
 
+// IsLinked reports whether the nodes were last told that the holder's verdicts arrive.
+func (r *Relay) IsLinked() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.announced.source != nil
+}
+
 // GetSequencerStatus returns the holder's last report, or nil without a link to it.
 func (r *Relay) GetSequencerStatus() *pb.SequencerStatus {
 	r.mutex.Lock()

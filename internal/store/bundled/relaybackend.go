@@ -39,6 +39,8 @@ type RelayBackend struct {
 	hasUnreachableShard atomic.Bool
 	// leaderLossTime is since when the views have had no reachable leader for the entries, or nil if the last had one.
 	leaderLossTime atomic.Pointer[time.Time]
+	// hasStalledLeader says that the last reachable leader sent reports, but answered nothing on its link for entries.
+	hasStalledLeader atomic.Bool
 	// getSettings returns a view with the lease duration and the outcome retention of a store.
 	getSettings func() *pb.View
 }
@@ -61,6 +63,7 @@ func NewRelayBackend(
 				}))
 			}
 			if leader := view.QueueLeader; leader.Peer.GetLink(membership.LinkEnqueue) != nil && view.IsLive(leader.Name) {
+				b.hasStalledLeader.Store(view.IsQueueLeaderStalled())
 				b.leaderLossTime.Store(nil)
 			} else {
 				b.leaderLossTime.CompareAndSwap(nil, new(time.Now()))
@@ -118,6 +121,9 @@ func (b *RelayBackend) Watch(ctx context.Context, emit func(*pb.View)) {
 func (b *RelayBackend) CheckReady() error {
 	if loss := b.leaderLossTime.Load(); loss != nil && time.Since(*loss) > timing.ResponseTimeout {
 		return txn.ErrUnavailable.Withf("relay %q reaches no leader of the log", b.name)
+	}
+	if b.hasStalledLeader.Load() {
+		return txn.ErrUnavailable.Withf("the entries of relay %q do not reach the leader of the log", b.name)
 	}
 	if b.hasUnreachableShard.Load() {
 		return txn.ErrUnavailable.Withf("relay %q reaches no copy of some shard", b.name)

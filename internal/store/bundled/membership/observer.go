@@ -29,12 +29,15 @@ type ObserverConfig struct {
 type observerState struct {
 	signal chan struct{}
 	onView func(*View)
+	// wasStalled has the last result of the stallDetector of each store. It outlasts the link, because a new one works
+	// until its first large frame, and would attract the nodes again.
+	wasStalled map[string]bool
 }
 
 // NewObserver returns a tracker that learns the topology, the state, cluster time and the reports, and that sends no
 // report. In its views, Local is empty and is no element of Reports. The caller runs RunObserver.
 func NewObserver(config ObserverConfig) *Tracker {
-	observer := &observerState{signal: make(chan struct{}, 1), onView: config.OnView}
+	observer := &observerState{signal: make(chan struct{}, 1), onView: config.OnView, wasStalled: make(map[string]bool)}
 	wake := func() { wakeup.Notify(observer.signal) }
 	t := NewTracker(Config{
 		Endpoint: config.Endpoint, Seeds: config.Seeds, Clock: config.Clock, LossDelay: config.LossDelay,

@@ -30,6 +30,8 @@ type stallDetector struct {
 	isPingPending            atomic.Bool
 	lastUpdate, lastPingTime time.Time
 	silence                  time.Duration
+	// isUnverified says that the previous link to the peer stalled, and that no padded ping has passed since.
+	isUnverified atomic.Bool
 }
 
 // findStalledPeers returns View.stalledPeers for v, which has its peers and reports.
@@ -41,6 +43,12 @@ func (t *Tracker) findStalledPeers(v *View, now time.Time) (names []string) {
 	for _, report := range v.Reports {
 		suspected = append(suspected, report.StalledPeers...)
 	}
+	if last := t.GetView(); t.observer != nil && len(last.stalledPeers) > 0 {
+		// The fault may be at this host, and trying one partition after another would take too long.
+		for _, leader := range last.Leaders {
+			suspected = append(suspected, leader.Name)
+		}
+	}
 	t.stallDetectors = make(map[*wire.Caller]*stallDetector, len(previous))
 	for _, process := range v.plan.direct {
 		name, link := process.Name, v.Peers[process.Name].GetLink(LinkEnqueue)
@@ -50,11 +58,15 @@ func (t *Tracker) findStalledPeers(v *View, now time.Time) (names []string) {
 		detector := previous[link]
 		if detector == nil {
 			detector = &stallDetector{link: link}
+			detector.isUnverified.Store(t.observer != nil && t.observer.wasStalled[name])
 		}
 		t.stallDetectors[link] = detector
 		detector.update(v, name, name == t.GetView().QueueLeader.Name, slices.Contains(suspected, name), now)
 		if detector.isStalled() {
 			names = append(names, name)
+		}
+		if t.observer != nil {
+			t.observer.wasStalled[name] = detector.isStalled()
 		}
 	}
 	return names
@@ -99,7 +111,7 @@ func (d *stallDetector) update(view *View, name string, isQueueLeader, isSuspect
 	case d.silence >= linkResetTimeout:
 		d.link.Close()
 	case d.isPingPending.Load() || time.Since(d.lastPingTime) < timing.StallTimeout:
-	case isSuspected:
+	case isSuspected || d.isUnverified.Load():
 		d.sendPing(make([]byte, paddedPingBytes))
 	case isIdle && isQueueLeader:
 		d.sendPing(nil)
@@ -109,15 +121,24 @@ func (d *stallDetector) update(view *View, name string, isQueueLeader, isSuspect
 func (d *stallDetector) sendPing(padding []byte) {
 	d.lastPingTime = time.Now()
 	d.isPingPending.Store(true)
-	d.link.Start(wire.Frame{Type: wire.TypePing, Body: padding}, nil,
-		func(wire.Frame, error) { d.isPingPending.Store(false) })
+	d.link.Start(wire.Frame{Type: wire.TypePing, Body: padding}, nil, func(_ wire.Frame, err error) {
+		if err == nil {
+			d.isUnverified.Store(false)
+		}
+		d.isPingPending.Store(false)
+	})
 	d.link.Flush()
 }
 
-func (d *stallDetector) isStalled() bool { return d.silence >= linkStallTimeout }
+func (d *stallDetector) isStalled() bool {
+	return d.silence >= linkStallTimeout || d.isUnverified.Load()
+}
 
 // isStalled reports whether the entries that this process forwards do not reach the peer with name.
 func (v *View) isStalled(name string) bool { return slices.Contains(v.stalledPeers, name) }
+
+// IsQueueLeaderStalled reports whether the entries of this process do not reach QueueLeader, which then has no substitute.
+func (v *View) IsQueueLeaderStalled() bool { return v.isStalled(v.QueueLeader.Name) }
 
 // countStalledSenders also returns the number of live processes that could forward entries.
 func (v *View) countStalledSenders(name string) (count, senderCount int) {
