@@ -7,6 +7,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/timing"
 )
 
@@ -23,6 +24,8 @@ const (
 type readFaults struct {
 	// shardCutOff runs while a ready peer reaches more shards.
 	shardCutOff cutOffTimer
+	// partitionCutOff runs while a ready peer reaches a queue partition that this process does not.
+	partitionCutOff cutOffTimer
 	// areTablesHung says that a slow table read does not return.
 	areTablesHung bool
 	// The backoffs keep the lease and the reads away, because a process may look healthy without them.
@@ -37,23 +40,56 @@ func (f *readFaults) update(view *View, report *clusterpb.Report, now time.Time)
 		unreachableCount = view.countUnreachableShards()
 		report.UnreachableShardCount = &unreachableCount
 	}
-	hasBetterPeer := false
+	// A replica of a dedicated log that is cut off from storage hears only the other replicas.
+	hasBetterPeer, isLogOnly := false, view.plan.getProcess(report.Name).GetIsLogOnly()
 	var peerLatencies []time.Duration
 	for name, peer := range view.Reports {
-		if name == report.Name || !IsReady(peer) || view.plan.getProcess(name).GetIsLogOnly() {
+		isPeerLogOnly := view.plan.getProcess(name).GetIsLogOnly()
+		if name == report.Name || !IsReady(peer) || (isPeerLogOnly && !isLogOnly) {
 			continue
 		}
-		hasBetterPeer = hasBetterPeer || (peer.TopologyVersion == report.TopologyVersion &&
-			peer.UnreachableShardCount != nil && *peer.UnreachableShardCount < unreachableCount)
+		hasBetterPeer = hasBetterPeer || ReachesMoreShards(peer, report)
 		// A peer without a latency has not read or probed its disk, which may have the same stall.
-		if !peer.HasSlowTables && peer.TableReadLatency > 0 {
+		if !isPeerLogOnly && !peer.HasSlowTables && peer.TableReadLatency > 0 {
 			peerLatencies = append(peerLatencies, time.Duration(peer.TableReadLatency)*time.Microsecond)
 		}
 	}
-	if f.shardCutOff.update(now, hasBetterPeer); f.shardCutOff.hasExpired() {
+	f.shardCutOff.update(now, hasBetterPeer)
+	f.partitionCutOff.update(now, view.isCutOffFromPartition())
+	if f.shardCutOff.hasExpired() || f.partitionCutOff.hasExpired() {
 		f.leaseBackoff.Start(now)
 	}
 	f.updateTables(report, peerLatencies, now)
+}
+
+// ReachesMoreShards reports whether the sender of report reaches a copy of more shards than that of other. Either may be
+// nil.
+func ReachesMoreShards(report, other *clusterpb.Report) bool {
+	return report != nil && report.UnreachableShardCount != nil && report.TopologyVersion == other.GetTopologyVersion() &&
+		*report.UnreachableShardCount < other.GetUnreachableShardCount()
+}
+
+// isCutOffFromPartition reports whether a ready peer reaches a replica of an open queue partition of which this process
+// reaches none. A sequencer in this process could not drain that partition.
+func (v *View) isCutOffFromPartition() bool {
+	if v.plan == nil || v.IsStorageOnly() || v.AreAllLive() {
+		return false
+	}
+	for _, partition := range v.Topology.Partitions {
+		holders := topology.GetHolders(partition.Placement)
+		if !partition.IsCreated || partition.IsClosed || slices.ContainsFunc(holders, v.IsLive) {
+			continue
+		}
+		for _, peer := range v.Reports {
+			isReached := func(name string) bool { return !slices.Contains(peer.UnreachableNames, name) }
+			// A report without UnreachableShardCount is of a store without nodes, or of a release that may list no names.
+			if peer != v.Local && IsReady(peer) && peer.TopologyVersion == v.Topology.Version &&
+				peer.UnreachableShardCount != nil && slices.ContainsFunc(holders, isReached) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (v *View) countUnreachableShards() (count uint32) {
@@ -109,6 +145,6 @@ func (f *readFaults) describeProblem() string {
 	}
 }
 
-// IsLeaseAvoided reports whether a sequencer in this process has recently been unable to read a shard that other
-// processes reach.
+// IsLeaseAvoided reports whether a sequencer in this process has recently been unable to read a shard or a queue
+// partition that other processes reach.
 func (t *Tracker) IsLeaseAvoided() bool { return t.isLeaseAvoided.Load() }

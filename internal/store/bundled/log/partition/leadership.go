@@ -7,10 +7,15 @@ import (
 	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 )
 
 // leaderReturnDelay is how long the first member of a partition must be healthy before it gets the leadership back.
 const leaderReturnDelay = 5 * time.Second
+
+// storageCutOffDelay is how long another member must reach more shards than the leader of a dedicated log to replace it.
+// It exceeds the time by which the members can differ in noticing that a store has returned.
+const storageCutOffDelay = 2 * time.Second
 
 // leaderPolicy decides when the leader of one partition hands over. Every replica runs it on each view. See
 // journal/health.md.
@@ -23,6 +28,8 @@ type leaderPolicy struct {
 	// a slow leader, which may have been slow only because it led.
 	returnTime    time.Time
 	returnBackoff health.Backoff
+	// cutOffDuration is the time for which this leader has had a member that reaches more shards.
+	cutOffDuration time.Duration
 }
 
 func newLeaderPolicy(partition uint32, now time.Time) *leaderPolicy {
@@ -62,7 +69,7 @@ func (p *leaderPolicy) selectSuccessor(view *membership.View, isSettled bool, no
 			p.handover.Backoff.Start(now)
 		}
 		p.handover.ObserveHolder(now, describeHolder(view.Reports[leader.Name]), local)
-		p.wasLeader, p.isHandoverDue, p.returnTime = false, false, now.Add(leaderReturnDelay)
+		p.wasLeader, p.isHandoverDue, p.returnTime, p.cutOffDuration = false, false, now.Add(leaderReturnDelay), 0
 		return health.Decision{}
 	}
 	if !p.wasLeader && p.handover.HasSlowPredecessor(now) {
@@ -87,6 +94,9 @@ func (p *leaderPolicy) selectSuccessor(view *membership.View, isSettled bool, no
 			}
 		}
 	}
+	if successor := p.selectMemberWithMoreShards(view, members); successor != "" && local.Obstacle == "" {
+		decision = health.Decision{Successor: successor, Reason: "that store reaches shards that this one does not"}
+	}
 	if p.isHandoverDue = decision.Successor != ""; decision.Reason != "" {
 		return decision
 	}
@@ -96,6 +106,28 @@ func (p *leaderPolicy) selectSuccessor(view *membership.View, isSettled bool, no
 	}
 	first.Delay, first.QueueDelay = membership.GetDelay(view.Reports[first.Name]), 0
 	return p.selectFirstMember(local, first, now)
+}
+
+// selectMemberWithMoreShards returns the successor of a leader of a dedicated log that is cut off from storage, or "".
+// All nodes use the stores with shards, which need this leader. It counts calls, so that a pause of this process does not
+// count. It needs no backoff, because each move lowers the leader's number of unreachable shards.
+func (p *leaderPolicy) selectMemberWithMoreShards(view *membership.View, members []health.Candidate) (successor string) {
+	best := view.Local
+	for _, member := range members {
+		report := view.Reports[member.Name]
+		// The lease has left this process already, and follows the leadership.
+		isHolder := member.Name == view.Local.State.GetHolder().GetCandidate().GetName()
+		if member.Obstacle == "" && membership.ReachesMoreShards(report, view.Local) &&
+			(membership.ReachesMoreShards(report, best) || (isHolder && !membership.ReachesMoreShards(best, report))) {
+			best, successor = report, member.Name
+		}
+	}
+	if successor == "" || !topology.FindProcess(view.Topology, view.Local.Name).GetIsLogOnly() {
+		p.cutOffDuration = 0
+	} else if p.cutOffDuration += membership.TickInterval; p.cutOffDuration >= storageCutOffDelay {
+		return successor
+	}
+	return ""
 }
 
 // selectFirstMember spreads the leaders of the queue partitions, which carry the most bytes, over the processes.
