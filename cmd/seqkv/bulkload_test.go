@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -111,4 +112,70 @@ func TestBulkImportRefusesInvalidInput(t *testing.T) {
 	require.Contains(t, cli.requireExit(0, "import", "--bulk", writeInputFile(t, "\n")), "imported 0 keys")
 	require.Contains(t, cli.withStdin("{}").requireExit(2, "import", "--bulk"), "regular file")
 	require.Contains(t, cli.requireExit(2, "import", "--part", "1/2"), "--part requires --bulk")
+}
+
+func TestRepeatedBulkImportSucceedsOnlyIfItsRowsExist(t *testing.T) {
+	t.Parallel()
+	cluster := seqkvtest.StartCluster(t)
+	cli := newRunner(t, "SEQKV_ENDPOINT="+cluster.Endpoint)
+	path := writeInputFile(t, strings.Join(formatSortedLines("p/"), "\n"))
+	require.NotContains(t, cli.requireExit(0, "import", "--bulk", "--json", path), "was_imported")
+	for _, step := range []struct {
+		expected     string
+		change, undo []string
+	}{
+		{`"p/12345" was deleted`, []string{"delete", "p/12345"}, []string{"put", "p/12345", "12345"}},
+		{`"p/19999" was deleted`, []string{"delete", "p/19999"}, []string{"put", "p/19999", "19999"}},
+		{`"p/00007" was changed`, []string{"put", "p/00007", "8"}, []string{"put", "p/00007", "7"}},
+		{`"p/10000x" was added`, []string{"put", "p/10000x", "8"}, []string{"delete", "p/10000x"}},
+	} {
+		cli.requireExit(0, step.change...)
+		require.Contains(t, cli.requireExit(2, "import", "--bulk", "--json", path), step.expected)
+		cli.requireExit(0, step.undo...)
+	}
+	require.Contains(t, cli.requireExit(0, "import", "--bulk", "--json", path), `"was_imported":true`)
+
+	deleteKeyRange(t, cluster.DB, seqkv.PrefixRange([]byte("p/")))
+	cli.requireExit(0, "put", "p/00100", "5")
+	for _, part := range []string{"1/1", "2/2"} {
+		require.Contains(t, cli.requireExit(2, "import", "--bulk", "--part", part, path), "was deleted")
+	}
+	require.Equal(t, 1, countKeys(cli, "p/"))
+}
+
+func TestBulkImportStartsAtOffsetOfStandardInput(t *testing.T) {
+	t.Parallel()
+	cli := newRunner(t, "SEQKV_ENDPOINT="+seqkvtest.StartCluster(t).Endpoint)
+	lines := formatSortedLines("p/")
+	input, err := os.Open(writeInputFile(t, strings.Join(lines, "\n")))
+	require.NoError(t, err)
+	defer input.Close()
+	_, err = input.Seek(int64(len(lines[0])+1), io.SeekStart)
+	require.NoError(t, err)
+	command := cli.newProcess(os.Args[0], "import", "--bulk")
+	command.Stdin = input
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "imported 19999 keys")
+	require.Zero(t, countKeys(cli, "p/00000"))
+	require.Equal(t, sortedLineCount-1, countKeys(cli, "p/"))
+}
+
+func deleteKeyRange(t *testing.T, db *seqkv.DB, keys seqkv.Range) {
+	t.Helper()
+	_, err := db.RunTransaction(t.Context(), func(tx *seqkv.Txn) error {
+		tx.DeleteRange(keys.Start, keys.End)
+		return nil
+	})
+	require.NoError(t, err)
+}
+
+func TestRepeatedLoadFailsIfPlayersAreDeleted(t *testing.T) {
+	t.Parallel()
+	cluster := seqkvtest.StartCluster(t)
+	cli, load := newRunner(t), []string{"load", "--players", "1200", "--stores", strings.Join(cluster.StoreAddresses, ",")}
+	cli.requireExit(0, load...)
+	require.Contains(t, cli.requireExit(0, load...), "loaded already")
+	deleteKeyRange(t, cluster.DB, seqkv.Range{Start: []byte("player/00000001/"), End: []byte("player0")})
+	require.Contains(t, cli.requireExit(1, load...), `there is no key from "player/00000400/"`)
 }

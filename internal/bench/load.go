@@ -29,6 +29,8 @@ const (
 
 	// A chunk of 400 players is at most 4,000 puts and about 1 MB.
 	loadChunkPlayers = 400
+	// maxCheckedRanges limits the scans of checkLoadedPlayers.
+	maxCheckedRanges = 64
 	// DefaultLoadConcurrency is the number of load transactions in flight.
 	DefaultLoadConcurrency = 16
 	MaxLoadConcurrency     = 256
@@ -70,8 +72,11 @@ func loadPart(ctx context.Context, db *seqkv.DB, options LoadOptions) error {
 	if err := claimDataset(ctx, db, dataset, options.PlayerCount); err != nil {
 		return err
 	}
-	first, end := options.Part.getRange(options.PlayerCount)
-	first, _, err := findUnloadedPlayer(ctx, db, dataset, first)
+	start, end := options.Part.getRange(options.PlayerCount)
+	first, _, err := findUnloadedPlayer(ctx, db, dataset, start)
+	if err == nil && first > start {
+		err = checkLoadedPlayers(ctx, db, dataset, options.PlayerCount)
+	}
 	if err != nil {
 		return err
 	}
@@ -94,6 +99,29 @@ func loadPart(ctx context.Context, db *seqkv.DB, options LoadOptions) error {
 		return err
 	}
 	return markLoaded(ctx, db, dataset, first, end)
+}
+
+// checkLoadedPlayers returns an error if players that are marked as loaded have been deleted. Workloads change every row,
+// so it requires only one key in each of up to maxCheckedRanges ranges.
+func checkLoadedPlayers(ctx context.Context, db *seqkv.DB, dataset *workload.Dataset, playerCount int) error {
+	loadedCount, _, err := findUnloadedPlayer(ctx, db, dataset, 0)
+	rangeCount := 1
+	if loadedCount >= playerCount {
+		rangeCount = min(max(playerCount/loadChunkPlayers, 1), maxCheckedRanges)
+	}
+	for index := 0; index < rangeCount && err == nil; index++ {
+		keys := dataset.ListRanges(playerCount*index/rangeCount, playerCount*(index+1)/rangeCount, playerCount)[0]
+		var page *seqkv.ScanResponse
+		page, err = retryTransient(ctx, func() (*seqkv.ScanResponse, error) {
+			return db.Scan(ctx, seqkv.ScanRequest{Start: keys.Start, End: keys.End, Limit: 1})
+		})
+		if err == nil && len(page.Entries) == 0 {
+			err = fmt.Errorf("the keys under %q say that players are loaded, but there is no key from %q to %q; delete the "+
+				"keys under %[4]q and the rest of the data set, and load it again", dataset.MarkerPrefix+loadedMarker,
+				keys.Start, keys.End, dataset.MarkerPrefix)
+		}
+	}
+	return err
 }
 
 // markLoaded records that the players from first up to end are loaded.

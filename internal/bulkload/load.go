@@ -28,7 +28,7 @@ var errPhaseChanged = permanentError{errors.New("the load has left its phase")}
 type Result struct {
 	// Version is that at which the rows became visible. It is zero while other parts are missing.
 	Version uint64
-	// WasActive says that the rows were visible before Run began.
+	// WasActive says that another process has made the rows visible, and that Run has read all of them.
 	WasActive bool
 }
 
@@ -52,7 +52,8 @@ func GetStoreAddresses(status *pb.StoreStatus) (addresses []string) {
 }
 
 // Run loads Options.Part of source into its range, which must be empty, or continues a load with its fingerprint. The
-// process that finds all parts complete activates the load. After an error the load may stay open.
+// process that finds all parts complete activates the load. After an error the load may stay open. If the last load was
+// one of source and its rows have changed since, Run returns ErrRangeNotEmpty and the Result.Version of that load.
 func Run(ctx context.Context, cluster *client.Client, source *Source, options Options) (Result, error) {
 	status, err := fetchStatus(ctx, cluster)
 	if err != nil {
@@ -65,7 +66,7 @@ func Run(ctx context.Context, cluster *client.Client, source *Source, options Op
 	l := &loader{cluster: cluster, Stager: NewStager(cluster.GetEndpoint(), GetStoreAddresses(status), source, options)}
 	load, err := l.joinLoad(ctx, status.State.BulkLoad)
 	if err != nil || load.Phase == pb.BulkLoad_PHASE_ACTIVE {
-		return Result{Version: load.GetVersion(), WasActive: true}, err
+		return Result{Version: load.GetVersion(), WasActive: err == nil}, err
 	}
 	for number := load.Number; err == nil; {
 		switch {
@@ -159,7 +160,7 @@ func (l *loader) joinLoad(ctx context.Context, current *pb.BulkLoad) (*pb.BulkLo
 		if emptyErr := l.checkEmpty(ctx); emptyErr != nil {
 			status, err := fetchStatus(ctx, l.cluster)
 			if current = status.GetState().GetBulkLoad(); isOwn(current) && current.Phase == pb.BulkLoad_PHASE_ACTIVE {
-				return current, nil
+				return l.confirmLoad(ctx, current)
 			}
 			return nil, cmp.Or(err, emptyErr)
 		}
@@ -180,6 +181,18 @@ func (l *loader) joinLoad(ctx context.Context, current *pb.BulkLoad) (*pb.BulkLo
 			"'seqkv cluster abandon-load'", current.Start, current.End)
 	}
 	return current, nil
+}
+
+// confirmLoad returns load, which is active, and ErrRangeNotEmpty unless its range still has the rows of the source.
+func (l *loader) confirmLoad(ctx context.Context, load *pb.BulkLoad) (*pb.BulkLoad, error) {
+	err := l.compareRows(ctx, l.cluster, txn.RangeSet{l.source.GetRange()})
+	if errors.Is(err, errRowsDiffer) {
+		return load, ErrRangeNotEmpty.Withf("a bulk load requires that there is no key from %.64q to %.64q; these rows were "+
+			"loaded at version %d, but %v", load.Start, load.End, load.Version, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return load, nil
 }
 
 func (l *loader) checkEmpty(ctx context.Context) error {

@@ -59,15 +59,22 @@ func (f *bulkImportFlags) checkUnused(command *cobra.Command) error {
 	return nil
 }
 
+// openUnreadSection returns input from its offset on. Standard input may be a file whose start another program has read.
+func openUnreadSection(input io.Reader) (*io.SectionReader, error) {
+	if file, isFile := input.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			offset, err := file.Seek(0, io.SeekCurrent)
+			return io.NewSectionReader(file, offset, max(info.Size()-offset, 0)), err
+		}
+	}
+	return nil, newUsageError("--bulk requires a regular file, because it reads the input more than once")
+}
+
 // runImport loads input, or with isVerifyOnly only checks it.
 func (f *bulkImportFlags) runImport(command *cobra.Command, input io.Reader, concurrency int, isVerifyOnly bool) error {
-	file, isFile := input.(*os.File)
-	if isFile {
-		info, err := file.Stat()
-		isFile = err == nil && info.Mode().IsRegular()
-	}
-	if !isFile {
-		return newUsageError("--bulk requires a regular file, because it reads the input more than once")
+	file, err := openUnreadSection(input)
+	if err != nil {
+		return err
 	}
 	ctx, options := command.Context(), bulkload.Options{
 		Concurrency: concurrency, Part: f.part.ConvertToBulk(), AllowsFeeds: f.allowsFeeds,
@@ -97,8 +104,8 @@ func (f *bulkImportFlags) runImport(command *cobra.Command, input io.Reader, con
 			return result, err
 		}
 	}
-	advance, finish := progress.Start(options.Progress, "index", getFileSize(file), progress.Bytes)
-	sorted, err := bulk.IndexSortedFile(ctx, file, getFileSize(file), advance)
+	advance, finish := progress.Start(options.Progress, "index", file.Size(), progress.Bytes)
+	sorted, err := bulk.IndexSortedFile(ctx, file, file.Size(), advance)
 	finish()
 	var result bulkload.Result
 	if err == nil && sorted.KeyCount > 0 {
@@ -120,6 +127,7 @@ func (f *bulkImportFlags) printImport(output io.Writer, keyCount int64, result b
 		text = fmt.Sprintf("verified %d keys", keyCount)
 	case result.WasActive:
 		text, object["version"] = fmt.Sprintf("the file was imported already, at version %d", result.Version), result.Version
+		object["was_imported"] = true
 	case result.Version != 0:
 		text, object["version"] = fmt.Sprintf("%s at version %d", text, result.Version), result.Version
 	case keyCount > 0:

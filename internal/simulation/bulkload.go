@@ -138,7 +138,8 @@ func (c *Cluster) startLoad() *bulkLoad {
 				}
 				err := c.runWithClient(ctx, m.name, func(cluster *client.Client) error {
 					result, err := bulkload.Run(ctx, cluster, source, options)
-					if err == nil && result.Version != 0 {
+					// A loader that restarts after the activation finds the last row deleted.
+					if (err == nil || (load.mayBeDeleted && errors.Is(err, bulkload.ErrRangeNotEmpty))) && result.Version != 0 {
 						load.result = result
 					}
 					return err
