@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -19,8 +20,28 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
-// minBaseBytesPerSecond is the lowest AutomaticRate of a base.
-const minBaseBytesPerSecond = 128 << 20
+const (
+	// minBaseBytesPerSecond is the lowest AutomaticRate of a base.
+	minBaseBytesPerSecond = 128 << 20
+	// maxSnapshotStall is how long a base keeps its snapshot while a write fails. The stores keep every replaced row for
+	// that snapshot, and the base can continue with another one.
+	maxSnapshotStall = 20 * time.Second
+)
+
+// retryWithSnapshot is retry, but returns the last error once attempts have failed for maxSnapshotStall.
+func retryWithSnapshot(ctx context.Context, action string, attempt func() error) error {
+	var lastErr error
+	var firstFailureTime time.Time
+	err := retry(ctx, action, func() error {
+		if lastErr = attempt(); lastErr != nil && firstFailureTime.IsZero() {
+			firstFailureTime = time.Now()
+		} else if time.Since(firstFailureTime) >= maxSnapshotStall {
+			return nil
+		}
+		return lastErr
+	})
+	return cmp.Or(err, lastErr)
+}
 
 // partSummary lets a restore find the parts of a key range without reading the others. After an erasure its bounds and
 // its size may be too large.
@@ -113,7 +134,7 @@ func (w *baseWriter) putPart(ctx context.Context, part *partBuilder) error {
 	var fenceErr error
 	object := w.archiver.finishFrames(part.name, part.frames)
 	part.frames = nil
-	err := retry(ctx, "write a part of the base", func() error {
+	err := retryWithSnapshot(ctx, "write a part of the base", func() error {
 		err := w.archiver.putRows(ctx, part.name, object, w.snapshot.Version, w.base.Start.Time)
 		if errors.Is(err, errFenced) {
 			fenceErr, err = err, nil
@@ -201,7 +222,7 @@ func (w *baseWriter) recordParts(ctx context.Context, done txn.RangeSet, parts .
 		return nil
 	}
 	w.savedCount = len(base.Parts)
-	return retry(ctx, "record the progress of the base", func() error {
+	return retryWithSnapshot(ctx, "record the progress of the base", func() error {
 		return w.archiver.putJSON(ctx, path.Join(base.Directory, progressName), base)
 	})
 }

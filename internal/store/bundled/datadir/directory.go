@@ -14,6 +14,7 @@ import (
 
 	"github.com/seqkv/seqkv/internal/platform/dirsync"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
+	"github.com/seqkv/seqkv/internal/store/bundled/log/wal"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -46,6 +47,7 @@ type Directory struct {
 	lock            io.Closer
 	freeBytes       atomic.Int64
 	compactionBytes atomic.Int64
+	logReserveBytes atomic.Int64
 
 	lacksIdentity  atomic.Bool
 	identityFormat atomic.Uint32
@@ -88,6 +90,7 @@ func (d *Directory) Close() error { return d.lock.Close() }
 func (d *Directory) MeasureUsage() {
 	if usage, err := d.FS.GetDiskUsage(d.path); err == nil {
 		d.freeBytes.Store(int64(min(usage.AvailBytes, unknownFreeBytes)))
+		d.logReserveBytes.Store(int64(wal.GetReserveBytes(usage.TotalBytes)))
 	}
 }
 

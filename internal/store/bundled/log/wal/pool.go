@@ -204,7 +204,12 @@ func (w *WAL) GetOccupiedBytes() int64 {
 // report its usage is full only when a write fails.
 func (p *filePool) isDiskFull() bool {
 	usage, err := p.fs.GetDiskUsage(p.path)
-	return err == nil && usage.AvailBytes < min(MaxReserveBytes, usage.TotalBytes/reserveDivisor)
+	return err == nil && usage.AvailBytes < GetReserveBytes(usage.TotalBytes)
+}
+
+// GetReserveBytes returns the free space below which a file system of totalBytes counts as full.
+func GetReserveBytes(totalBytes uint64) uint64 {
+	return min(MaxReserveBytes, totalBytes/reserveDivisor)
 }
 
 // maintainSpares deletes one retired or surplus file, or prepares one if there is none.

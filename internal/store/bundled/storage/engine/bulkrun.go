@@ -33,8 +33,10 @@ type RunReceiver struct {
 	file      vfs.File
 	path      string
 	hash      xxh3.Hasher
-	deadlines []store.Write
+	deadlines deadlineFile
 	byteCount int
+	// tableBytes is its share of Engine.receivedBytes.
+	tableBytes int64
 }
 
 // NewRunReceiver keeps the engine open until the receiver is closed.
@@ -56,6 +58,8 @@ func (r *RunReceiver) Close() {
 	if r.path != "" {
 		_ = r.engine.fs.Remove(r.path)
 	}
+	r.deadlines.removeFile(r.engine.options.FS)
+	r.engine.receivedBytes.Add(-r.tableBytes)
 	r.engine.runReceiverCount.Add(-1)
 	r.engine.users.Done()
 }
@@ -75,12 +79,8 @@ func (r *RunReceiver) AddChunk(ctx context.Context, chunk *clusterpb.RunChunk) e
 	if r.byteCount += chunk.SizeVT(); r.byteCount > MaxRunBytes {
 		return txn.ErrInvalidArgument.Withf("run has more than %d bytes", MaxRunBytes)
 	}
-	for _, entry := range chunk.Deadlines {
-		if len(entry) <= store.ExpireTimeBytes || len(entry) > store.ExpireTimeBytes+txn.MaxKeyBytes {
-			return txn.ErrMalformed.Withf("run has a deadline of %d bytes", len(entry))
-		}
-		expireTime, key := store.SplitExpiryEntry(entry)
-		r.deadlines = append(r.deadlines, store.Write{Key: bytes.Clone(key), ExpireTime: expireTime})
+	if err := r.deadlines.appendEntries(r.engine, chunk.Deadlines); err != nil {
+		return classifyError(err)
 	}
 	if err := r.writeTable(chunk.Table); err != nil || !chunk.IsLast {
 		return classifyError(err)
@@ -109,6 +109,8 @@ func (r *RunReceiver) writeTable(data []byte) error {
 		}
 		r.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 	}
+	r.tableBytes += int64(len(data))
+	r.engine.receivedBytes.Add(int64(len(data)))
 	_, _ = r.hash.Write(data)
 	_, err := r.file.Write(data)
 	return err
@@ -161,6 +163,11 @@ func (r *RunReceiver) ingest(ctx context.Context, number uint64, keyRange txn.Ra
 			return err
 		}
 	}
+	if latest := e.GetApplied().Bulk; !latest.IsStaging(number) {
+		return txn.ErrFenced.Withf("bulk load %d takes no runs", number)
+	} else if err := r.deadlines.addToIndex(ctx, e); err != nil {
+		return err
+	}
 	if err := e.waitForMemory(ctx); err != nil {
 		return err
 	}
@@ -198,11 +205,11 @@ func (r *RunReceiver) addToEngine(keyRange txn.Range) error {
 			return ErrClosed
 		}
 		bulkTableCounter.Inc()
+		e.tableBytes.Store(e.db.Metrics().Total().TablesSize)
 	}
 	return e.write(writeOptions{}, func(position *Position) error {
 		previous := position.Bulk
 		position.Bulk = &BulkState{Load: previous.Load, Staged: previous.Staged.Add(keyRange), Missing: previous.Missing}
-		e.cache.AddDeadlines(r.deadlines)
 		return nil
 	})
 }

@@ -119,6 +119,10 @@ func (e *Engine) isRewriteDue(entries [][]byte) (bool, error) {
 // isDeadlineObsolete compares entry, a Pebble key of the index, with its stored row.
 func (e *Engine) isDeadlineObsolete(entry []byte) (bool, error) {
 	deadline, key := store.SplitExpiryEntry(entry[1:])
+	// The entries of a run precede its rows.
+	if e.latestBulk.Load().isHidden(key) {
+		return false, nil
+	}
 	stored, closer, err := e.db.Get(rowKeyspace.appendKey(nil, key))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return true, nil

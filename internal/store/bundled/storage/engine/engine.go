@@ -151,6 +151,10 @@ type Engine struct {
 	// bulkMutex orders the ingestion of runs with the steps of their load, and with DropRange.
 	bulkMutex        sync.Mutex
 	runReceiverCount atomic.Int32
+	// deadlineRunLimiter is held while the deadlines of a run enter the expiry index.
+	deadlineRunLimiter *semaphore.Weighted
+	// receivedBytes is the size of the tables of the open RunReceivers.
+	receivedBytes atomic.Int64
 	// latestBulk is that of the latest snapshot.
 	latestBulk atomic.Pointer[BulkState]
 	// deadlineMutex orders the rewrites of the stored expiry index with the ingestion of checkpoints.
@@ -208,7 +212,7 @@ func OpenContext(ctx context.Context, options Options) (*Engine, error) {
 		cacheListSignal: make(chan struct{}, 1), loadedRanges: make(chan txn.Range, maxLoadedRanges),
 	}
 	e.pageAdmission = newPageAdmission(e.poolBytes)
-	e.missLimiter = semaphore.NewWeighted(e.missCapacity)
+	e.missLimiter, e.deadlineRunLimiter = semaphore.NewWeighted(e.missCapacity), semaphore.NewWeighted(1)
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
 	if err := e.open(ctx); err != nil {
 		e.endLifetime()
@@ -223,11 +227,16 @@ func (e *Engine) open(ctx context.Context) error {
 	restart := e.readRestartState()
 	err := e.checkManifest()
 	if err == nil {
+		if e.lacksSpaceToOpen() {
+			e.removeLeftovers()
+		}
 		err = e.openDatabase(func(options *pebble.Options) { options.DisableAutomaticCompactions = len(restart.exports) > 0 })
 	}
 	if err != nil {
-		// The next attempt may need its space.
-		e.removeRestartState()
+		// The next attempt may need their space.
+		if e.removeRestartState(); isDiskFull(err) {
+			e.removeLeftovers()
+		}
 		return err
 	}
 	position, hasCheckpoint, err := e.readPosition()

@@ -33,7 +33,7 @@ const maxCompactionTables = 12
 func (e *Engine) EstimateCompactionBytes() int64 {
 	maxBytes := e.options.getBaseLevelBytes() + (maxCompactionTables+e.depth-minDepth)*int64(e.options.getTableBytes())
 	dirtyBytes := e.dirtyBytes.Load() + e.checkpointingBytes.Load()
-	return dirtyBytes + min(e.tableBytes.Load()+dirtyBytes, maxBytes)
+	return dirtyBytes + min(e.tableBytes.Load()+e.receivedBytes.Load()+dirtyBytes, maxBytes)
 }
 
 // garbageCompactor returns the space of deleted rows. Pebble itself drops the tables that a range

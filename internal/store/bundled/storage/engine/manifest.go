@@ -24,7 +24,7 @@ const (
 	probeMarginBytes = 16 << 10
 )
 
-// probeSpace writes and deletes a file that is larger than the manifest in directory, which need not exist.
+// probeSpace writes and deletes a file that is larger than the manifest and its mirror in directory, which need not exist.
 func probeSpace(fs vfs.FS, directory string) error {
 	names, err := fs.List(directory)
 	if err != nil {
@@ -43,7 +43,7 @@ func probeSpace(fs vfs.FS, directory string) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(make([]byte, manifestBytes+probeMarginBytes))
+	_, err = file.Write(make([]byte, 2*manifestBytes+probeMarginBytes))
 	return errors.Join(err, file.Close(), fs.Remove(path))
 }
 

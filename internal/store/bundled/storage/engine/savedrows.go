@@ -34,6 +34,8 @@ const (
 	maxImageAge = 12
 	// maxImageRows is small enough for the images to occupy all CPUs during a load.
 	maxImageRows = 128 << 10
+	// savedRowsPrefix begins the name of the directory.
+	savedRowsPrefix = "saved-rows-"
 )
 
 // catalogKey is the key of the catalog in positionKeyspace.
@@ -166,7 +168,7 @@ func (e *Engine) prepareSavedDirectory() (string, error) {
 	saved.mutex.Lock()
 	defer saved.mutex.Unlock()
 	if saved.directory == "" && e.importer.Load() == nil {
-		directory := fmt.Sprintf("saved-rows-%016x", rand.Uint64())
+		directory := fmt.Sprintf("%s%016x", savedRowsPrefix, rand.Uint64())
 		if err := e.fs.MkdirAll(e.getSavedPath(directory, ""), 0o700); err != nil {
 			return "", err
 		}

@@ -58,6 +58,10 @@ func (p *pin) releaseIfErased(ctx context.Context, erasure store.Erasure) {
 	hasRows := false
 	if p.export != nil && p.export.Position.Version < erasure.Version {
 		for _, keyRange := range erasure.Ranges {
+			// Reads omit the staged rows of a bulk load.
+			if load := p.export.Position.Bulk.GetLoad(); load.GetPhase() == pb.BulkLoad_PHASE_STAGING {
+				hasRows = hasRows || store.GetBulkRange(load).Overlaps(keyRange)
+			}
 			result := p.export.Read(ctx, &pb.ReadRequest{
 				Version: &p.export.Position.Version, Scan: &pb.ScanRange{Start: keyRange.Start, End: keyRange.End, Limit: 1},
 			})

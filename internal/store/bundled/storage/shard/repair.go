@@ -126,7 +126,8 @@ func (d *Store) importLoss(adopted *engine.BulkState) error {
 		job.pending.Outcomes = slices.DeleteFunc(rangeSet(before.Outcomes).getRanges(), func(ids txn.Range) bool {
 			return len(ids.End) > 0 && txn.ID(ids.End).Time() < d.engine.GetApplied().Horizon
 		})
-		for err := error(nil); err == nil && !job.isDone(); {
+		// The missing rows of a bulk load may not fit on this disk.
+		for err := error(nil); err == nil && !job.isDone() && !d.config.Directory.IsFull(); {
 			err = job.importPass()
 		}
 		d.importProgress.Store(nil)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/txn"
@@ -80,6 +81,7 @@ func (d *Store) restorePins() {
 			purpose: pinPurpose(reader.ReadUvarint()), minFreeBytes: int64(reader.ReadUvarint()),
 			creationTime: now.Add(-time.Duration(reader.ReadUvarint())), renewalTime: now,
 			sequence: restored.Position.Sequence, export: restored.Export,
+			maxSpareBytes: math.MinInt64,
 		}
 		served, loss, _, err := decodeMetadata(reader.ReadBytes())
 		if err != nil || reader.Failed() {

@@ -43,7 +43,9 @@ type pin struct {
 	loss     *clusterpb.Loss
 	// The pin ends once the disk has less than minFreeBytes.
 	minFreeBytes int64
-	// renewalTime is guarded by pinSet.mutex.
+	// maxSpareBytes is the largest datadir.SpareSpace since the first commit after the pin. It and renewalTime are
+	// guarded by pinSet.mutex.
+	maxSpareBytes             int64
 	creationTime, renewalTime time.Time
 
 	// mutex keeps export, which is nil after the release, open during reads.
@@ -57,7 +59,7 @@ func (p *pin) findExpiryCause(now time.Time, freeBytes int64) string {
 	case p.purpose != pinForReads && now.Sub(p.renewalTime) > CopyIdleTimeout:
 		return "its copy has stopped"
 	case p.purpose != pinForReads:
-		// A full disk must not prevent a backup, and a large one may take days.
+		// A full disk must not prevent a backup, and a large one may take days. findSpaceCause limits its cost.
 		return ""
 	case now.Sub(p.renewalTime) > txn.SnapshotIdleTimeout+SnapshotRenewalInterval:
 		return "it is not being read"
@@ -136,6 +138,7 @@ func (d *Store) runPinExpiry() {
 		if d.config.Directory.IsFull() {
 			freeBytes = 0
 		}
+		d.pins.releaseCostlyPins(d.config.Directory.GetSpareSpace(), d.engine.GetApplied().Version)
 		d.pins.expirePins(time.Now(), freeBytes)
 	}
 }
@@ -175,6 +178,7 @@ func (d *Store) createPin(id, sequence uint64, purpose pinPurpose) (topology.Ext
 	d.pins.byID[id] = &pin{
 		purpose: purpose, sequence: sequence, copies: newCopySet(extents), loss: loss, export: export,
 		minFreeBytes: d.config.Directory.GetFreeBytes() / 2, creationTime: now, renewalTime: now,
+		maxSpareBytes: d.config.Directory.GetSpareSpace().ByteCount,
 	}
 	openSnapshots.Inc()
 	return extents, nil

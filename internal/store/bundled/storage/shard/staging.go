@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"sync"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
@@ -28,14 +29,23 @@ func (m *Manager) ServeRun(conn *wire.Conn, frame wire.Frame) error {
 	if err == nil {
 		receiver, err = data.newRunReceiver(topology.DecodeRange(chunk.Range))
 	}
+	closeReceiver := func() {}
 	if err == nil {
-		defer receiver.Close()
+		closeReceiver = sync.OnceFunc(receiver.Close)
+		defer closeReceiver()
 		// The engine cannot close before the receiver.
 		defer context.AfterFunc(data.ctx, conn.Close)()
 	}
 	for {
+		if err == nil && len(chunk.Table)+len(chunk.Deadlines) > 0 {
+			err = data.checkRunSpace(chunk.SizeVT())
+		}
 		if err == nil {
 			err = receiver.AddChunk(conn.Context(), chunk)
+		}
+		if err != nil {
+			// Other runs may fit into the space of this one.
+			closeReceiver()
 		}
 		if chunk.IsLast {
 			conn.Reply(frame, nil, err)
@@ -88,6 +98,25 @@ func (d *Store) newRunReceiver(keyRange txn.Range) (*engine.RunReceiver, error) 
 		return nil, txn.ErrDiskFull.Withf("the disk of store %q is full", d.config.Name)
 	}
 	return d.engine.NewRunReceiver()
+}
+
+// checkRunSpace returns txn.ErrDiskFull if byteCount more bytes of a run would take space that commits need. It measures
+// the disk each time, because concurrent runs can fill the reserve between two periodic measurements.
+func (d *Store) checkRunSpace(byteCount int) error {
+	directory := d.config.Directory
+	directory.MeasureUsage()
+	directory.SetCompactionBytes(d.engine.EstimateCompactionBytes())
+	spare := directory.GetSpareSpace()
+	if d.config.Cluster.GetState().GetRestoring() {
+		// A restore has no commits, and must fit on disks as large as those that had its rows.
+		spare.HeadroomBytes = 0
+	}
+	if spare.ByteCount-int64(byteCount) < spare.HeadroomBytes {
+		return txn.ErrDiskFull.Withf("the disk of store %q is too full for the load: it has %d MiB free, and keeps %d MiB for "+
+			"commits and compactions", d.config.Name, directory.GetFreeBytes()>>20,
+			(directory.GetFreeBytes()-spare.ByteCount+spare.HeadroomBytes)>>20)
+	}
+	return nil
 }
 
 // ServeStaging answers a transport.TypeStaging request.
