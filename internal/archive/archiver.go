@@ -152,6 +152,8 @@ func (a *Archiver) Run(ctx context.Context) error {
 	if err := a.findStart(ctx); err != nil {
 		return err
 	}
+	// From this report on, the stores refuse a bulk load.
+	a.reportProgress()
 	reporting.Go(func() { a.loadID(reportContext) })
 	reporting.Go(func() { a.acknowledgeFences(reportContext) })
 	start := *a.archived.Load()

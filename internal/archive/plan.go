@@ -39,7 +39,9 @@ type Plan struct {
 	// logBytes is the size of the changes after base.
 	logBytes int64
 	// part selects the sections that have been checked.
-	part    bulkload.Part
+	part bulkload.Part
+	// share is nil unless another base divides the keys among the parts.
+	share   *partShare
 	catalog *catalog
 	// horizon is the time before which IDs had expired at Target.
 	horizon int64
@@ -67,6 +69,12 @@ func PlanRestoreOfPart(
 	if err != nil {
 		return nil, err
 	}
+	return r.planRestore(ctx, c, point, part, nil, progressOutput)
+}
+
+func (r *repository) planRestore(
+	ctx context.Context, c *catalog, point RestorePoint, part bulkload.Part, share *partShare, progressOutput io.Writer,
+) (*Plan, error) {
 	failure := c.damage
 	var last, first *Position
 	for _, base := range slices.Backward(c.bases) {
@@ -75,7 +83,7 @@ func PlanRestoreOfPart(
 			first = &base.End
 			continue
 		}
-		plan := &Plan{ClusterID: r.clusterID, repository: r, base: base, catalog: c, part: part}
+		plan := &Plan{ClusterID: r.clusterID, repository: r, base: base, catalog: c, part: part, share: share}
 		if _, end := c.findChain(base.Start); last != nil && end.Version <= last.Version {
 			continue
 		}
@@ -116,7 +124,7 @@ func (p *Plan) selectParts() (indexes []int) {
 			s.partSummary = p.base.Summaries[index]
 		}
 	}
-	keys := newBaseSource(sortSections(p.sections)).GetPartRanges(p.part)
+	keys := p.listReadKeys()
 	for index, s := range p.sections {
 		if !hasSummaries || (s.HasOutcomes && p.part.Index == 0) || (s.RowBytes > 0 && keys.Overlaps(s.getRange())) {
 			indexes = append(indexes, index)

@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -9,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/seqkv/seqkv/internal/bulkload"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/progress"
 	"github.com/seqkv/seqkv/internal/store"
@@ -38,6 +41,19 @@ func retryLoad[Key, Value any](
 // buffers of about foldBytes, so that it writes a key once for many changes. For a part other than the first, it returns
 // zero once that is stored.
 func (p *Plan) Restore(ctx context.Context, log store.Log, foldBytes int, progressOutput io.Writer) (uint64, error) {
+	version, err := p.restoreShare(ctx, log, foldBytes, progressOutput)
+	if mismatch, isMismatch := errors.AsType[*bulkload.FingerprintError](err); isMismatch {
+		next, planErr := p.planShare(ctx, mismatch.Actual, progressOutput)
+		if next == nil {
+			return 0, cmp.Or(planErr, err)
+		}
+		next.Bulk = p.Bulk
+		return next.restoreShare(ctx, log, foldBytes, progressOutput)
+	}
+	return version, err
+}
+
+func (p *Plan) restoreShare(ctx context.Context, log store.Log, foldBytes int, progressOutput io.Writer) (uint64, error) {
 	head := p.catalog.head
 	summary := Summary{Version: head.Version, Time: head.Time, Horizon: p.horizon, ExpiryClockLag: p.expiryClockLag}
 	bulk, err := newBulkRestore(p.sections, p.logBytes, p.Bulk, progressOutput)
@@ -56,7 +72,9 @@ func (p *Plan) Restore(ctx context.Context, log store.Log, foldBytes int, progre
 		}
 		return bulk.addOverlay(changes)
 	}
-	bulk.setFingerprint(p.ClusterID, p.base.Directory, p.base.End.Version, p.Target.Sequence, p.Target.Version)
+	if bulk.source.Fingerprint = p.getFingerprint(p.base); p.share != nil {
+		bulk.source.Fingerprint, bulk.keys = p.share.fingerprint, p.share.keys
+	}
 	return bulk.run(ctx, log, summary, prepareRows, func(ctx context.Context, emit func(*pb.Dump) error) error {
 		if err := bulk.emitOutcomes(ctx, func(dump *pb.Dump) error {
 			return emit(&pb.Dump{Outcomes: p.selectOutcomes(dump.Outcomes, false)})

@@ -207,6 +207,10 @@ func (l *loader) checkEmpty(ctx context.Context) error {
 	})
 }
 
+func expectsArchiver(report *clusterpb.Report) bool {
+	return report.GetHasArchiver() || report.GetKeepsLogForArchiver()
+}
+
 func (l *loader) checkFeeds(ctx context.Context) error {
 	if l.options.AllowsFeeds {
 		return nil
@@ -217,6 +221,10 @@ func (l *loader) checkFeeds(ctx context.Context) error {
 			err = txn.ErrInvalidArgument.Withf("a watch or an archiver is connected, and the log would not have these " +
 				"rows: watches of their range would end, and an archive would have a gap until its next base; to accept " +
 				"that, add --interrupt-feeds")
+		} else if slices.ContainsFunc(description.GetReports(), expectsArchiver) {
+			err = txn.ErrInvalidArgument.Withf("an archiver may have been connected within --feed-retention, and the log " +
+				"would not have these rows: its archive would have a gap until its next base; to accept that, add " +
+				"--interrupt-feeds")
 		}
 		return false, err
 	})

@@ -3,8 +3,11 @@ package bulkload
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/progress"
@@ -19,9 +22,19 @@ const (
 	partPollInterval = time.Second
 )
 
+// FingerprintError refuses a part of a restore, because the cluster has a load with the fingerprint Actual, or none.
+type FingerprintError struct {
+	error
+	Actual []byte
+}
+
+func (e *FingerprintError) Unwrap() error { return e.error }
+
 // JoinRestore waits until the first part of the restore of the source has begun staging, and then stages ranges.
 func (s *Stager) JoinRestore(ctx context.Context, cluster *client.Client, ranges txn.RangeSet) error {
 	var load *pb.BulkLoad
+	// wasComplete says that the restore had ended when this process first saw it.
+	wasComplete := false
 	// checkLoad advances load, because a status may be outdated.
 	checkLoad := func() error {
 		status, err := cluster.GetStatus(ctx)
@@ -30,11 +43,13 @@ func (s *Stager) JoinRestore(ctx context.Context, cluster *client.Client, ranges
 		case err != nil:
 			return err
 		case bytes.Equal(actual.GetFingerprint(), s.source.Fingerprint) && actual.Phase > load.GetPhase():
-			load = actual
-		case load == nil && state.GetVersion() != 0 && !state.Restoring:
-			return txn.ErrFenced.Withf("restore requires a new cluster, but this one is at version %d", state.Version)
+			load, wasComplete = actual, wasComplete || (load == nil && !state.Restoring)
 		case load == nil && state.GetVersion() != 0:
-			return txn.ErrFenced.Withf("the first part restores other data; give all parts the same input and --until-version")
+			err = txn.ErrFenced.Withf("the first part restores other data; give all parts the same input and --until-version")
+			if !state.Restoring {
+				err = txn.ErrFenced.Withf("restore requires a new cluster, but this one is at version %d", state.Version)
+			}
+			return &FingerprintError{error: err, Actual: actual.GetFingerprint()}
 		}
 		return nil
 	}
@@ -48,6 +63,13 @@ func (s *Stager) JoinRestore(ctx context.Context, cluster *client.Client, ranges
 		}
 		return false, txn.ErrUnavailable.Withf("part 1 has not begun the restore within %s", partTimeout)
 	}); err != nil {
+		return err
+	}
+	if wasComplete {
+		err := s.compareRows(ctx, cluster, ranges)
+		if errors.Is(err, errRowsDiffer) {
+			return txn.ErrFenced.Withf("restore requires a new cluster; this data was restored here before, but %v", err)
+		}
 		return err
 	}
 	err := s.StageRanges(ctx, load, ranges, func() error {
@@ -77,7 +99,7 @@ func (s *Stager) WaitForAllParts(ctx context.Context, load *pb.BulkLoad, ownRang
 		progress.Bytes)
 	defer finish()
 	var doneBytes int64
-	lastProgress := time.Now()
+	lastProgress, reminders := time.Now(), rate.Sometimes{Interval: reminderInterval}
 	return pollEvery(ctx, max(s.pollInterval, partPollInterval), partTimeout, func() (bool, error) {
 		current, err := s.takeSurvey(ctx, load.Number, allRanges)
 		if err != nil {
@@ -86,12 +108,22 @@ func (s *Stager) WaitForAllParts(ctx context.Context, load *pb.BulkLoad, ownRang
 		newBytes := max(s.source.countBytes(current.getStagedRanges().Intersect(otherRanges))-doneBytes, 0)
 		doneBytes += newBytes
 		advance(int(newBytes))
-		if newBytes > 0 {
+		// A copy that was rebuilt has no staged rows.
+		hasProgress, err := s.sendRuns(ctx, load, current.selectRanges(ownRanges).planRuns(s.source))
+		if err != nil {
+			return false, err
+		} else if hasProgress = hasProgress || newBytes > 0; hasProgress {
 			lastProgress = time.Now()
+		}
+		if err := current.selectRanges(otherRanges).checkMajority(); err != nil && time.Since(lastProgress) > minorityTimeout {
+			reminders.Do(func() {
+				fmt.Fprintf(s.options.Progress, "%s: waiting for other parts: %v; if they have ended, run them again\n",
+					s.options.Description, err)
+			})
 		}
 		if err = current.checkActivation(lastProgress); err != nil {
 			err = txn.ErrUnavailable.Withf("a part is incomplete: %v", err)
 		}
-		return newBytes > 0, err
+		return hasProgress, err
 	})
 }

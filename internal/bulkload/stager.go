@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/progress"
@@ -35,6 +36,8 @@ const (
 	minorityTimeout = 3 * txn.SnapshotAge
 	// silenceTimeout is how long a copy may delay the others by not reading, or by sending no keepalive.
 	silenceTimeout = 5 * time.Second
+	// reminderInterval separates two messages about the cause of a stall.
+	reminderInterval = time.Minute
 	// pollIntervalPerStore gives Stager.pollInterval.
 	pollIntervalPerStore = 10 * time.Millisecond
 )
@@ -156,7 +159,7 @@ func (s *Stager) StageRows(ctx context.Context, load *pb.BulkLoad, checkLoad fun
 
 // StageRanges is StageRows for the rows of ranges.
 func (s *Stager) StageRanges(ctx context.Context, load *pb.BulkLoad, ranges txn.RangeSet, checkLoad func() error) error {
-	lastProgress := time.Now()
+	lastProgress, warnings := time.Now(), rate.Sometimes{Interval: reminderInterval}
 	return s.pollStores(ctx, func() (bool, error) {
 		current, err := s.takeSurvey(ctx, load.Number, ranges)
 		if err = cmp.Or(err, checkLoad()); err != nil {
@@ -165,6 +168,11 @@ func (s *Stager) StageRanges(ctx context.Context, load *pb.BulkLoad, ranges txn.
 		hasProgress, err := s.sendRuns(ctx, load, current.planRuns(s.source))
 		if hasProgress {
 			lastProgress = time.Now()
+		}
+		if refusal := current.findDiskRefusal(); refusal != nil {
+			warnings.Do(func() { fmt.Fprintf(s.options.Progress, "%s: %v\n", s.options.Description, refusal) })
+			// Each attempt encodes and sends runs that are then discarded.
+			wakeup.Sleep(ctx, timing.PersistentRetryDelay)
 		}
 		return hasProgress, cmp.Or(err, current.checkActivation(lastProgress))
 	})

@@ -3,6 +3,7 @@ package bulkload
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -108,6 +109,17 @@ func (s *Stager) queryHolder(ctx context.Context, loadNumber uint64, h *holder) 
 	h.ready = topology.DecodeRanges(report.Ready)
 }
 
+// selectRanges returns the part of v that is about ranges.
+func (v *survey) selectRanges(ranges txn.RangeSet) *survey {
+	selected := &survey{quorum: v.quorum}
+	for _, shard := range v.shards {
+		for _, keyRange := range ranges.Intersect(txn.RangeSet{shard.keyRange}) {
+			selected.shards = append(selected.shards, surveyedShard{keyRange: keyRange, members: shard.members, leaving: shard.leaving})
+		}
+	}
+	return selected
+}
+
 // listTargets returns the copies of shard that should get its runs. Those that are leaving do so only if the members are
 // too few.
 func (v *survey) listTargets(shard surveyedShard) []*holder {
@@ -165,6 +177,18 @@ func (v *survey) checkMajority() error {
 			return err.Withf("%s: %s", err.Message, cause.Error())
 		}
 		return err
+	}
+	return nil
+}
+
+// findDiskRefusal returns the error of a member that has refused a run for lack of disk space, or nil.
+func (v *survey) findDiskRefusal() error {
+	for _, shard := range v.shards {
+		for _, h := range shard.members {
+			if err := h.getError(); errors.Is(err, txn.ErrDiskFull) {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -112,6 +112,9 @@ func (s *session) handleArchiverProgress(frame wire.Frame) error {
 	// The ID must outlive the buffer of frame.
 	progress.ArchiveId = strings.Clone(progress.ArchiveId)
 	e.archivers[s] = &progress
+	if backend, hasRetention := s.server.backend.(interface{ RecordArchiver() }); hasRetention {
+		backend.RecordArchiver()
+	}
 	return nil
 }
 

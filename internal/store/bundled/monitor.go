@@ -61,6 +61,7 @@ func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *cluste
 		HasFeed: b.retention.HasFeed(), Zone: b.config.Zone, CpuDelay: b.cpuMeter.GetDelay().Microseconds(),
 		EnqueuedBytes: b.enqueuer.GetEnqueuedBytes() + b.replicas.GetRelayedBytes(), ClientVersion: b.clientVersion.Load(),
 	}
+	report.HasArchiver, report.KeepsLogForArchiver = b.retention.HasArchiver(), b.retention.KeepsLogForArchiver()
 	report.CpuShare, report.SustainedCpuShare = b.cpuProbe.recent.Load(), b.cpuProbe.sustained.Load()
 	logProblem := cmp.Or(b.replicas.AddToReport(report, layout, now), b.describeMissingFiles(layout))
 	b.router.AddToReport(report, now)

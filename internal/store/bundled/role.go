@@ -11,3 +11,6 @@ func (b *Backend) CheckAcceptsWrites() error { return b.enqueuer.GetAdmission().
 
 // BeginFeed keeps the log as for a change feed, until end is called.
 func (b *Backend) BeginFeed() (end func()) { return b.retention.BeginFeed() }
+
+// RecordArchiver notes that an archiver has reported its progress to this process.
+func (b *Backend) RecordArchiver() { b.retention.RecordArchiver() }

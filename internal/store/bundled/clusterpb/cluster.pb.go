@@ -1529,8 +1529,12 @@ type Report struct {
 	// The processes of the topology from which the sender has no recent report. Earlier releases list none.
 	UnreachableNames []string `protobuf:"bytes,51,rep,name=unreachable_names,json=unreachableNames,proto3" json:"unreachable_names,omitempty"`
 	// The sender serves a watch or an archiver, for which every process keeps its log.
-	HasFeed bool   `protobuf:"varint,80,opt,name=has_feed,json=hasFeed,proto3" json:"has_feed,omitempty"`
-	Zone    string `protobuf:"bytes,60,opt,name=zone,proto3" json:"zone,omitempty"`
+	HasFeed bool `protobuf:"varint,80,opt,name=has_feed,json=hasFeed,proto3" json:"has_feed,omitempty"`
+	// An archiver is connected to the sender.
+	HasArchiver bool `protobuf:"varint,430,opt,name=has_archiver,json=hasArchiver,proto3" json:"has_archiver,omitempty"`
+	// The sender keeps its log for an archiver, which may be restarting.
+	KeepsLogForArchiver bool   `protobuf:"varint,431,opt,name=keeps_log_for_archiver,json=keepsLogForArchiver,proto3" json:"keeps_log_for_archiver,omitempty"`
+	Zone                string `protobuf:"bytes,60,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Size of the tables of rows and outcomes.
 	StoredBytes uint64 `protobuf:"varint,61,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// Sum of ShardUsage.read_load and write_load.
@@ -1827,6 +1831,20 @@ func (x *Report) GetUnreachableNames() []string {
 func (x *Report) GetHasFeed() bool {
 	if x != nil {
 		return x.HasFeed
+	}
+	return false
+}
+
+func (x *Report) GetHasArchiver() bool {
+	if x != nil {
+		return x.HasArchiver
+	}
+	return false
+}
+
+func (x *Report) GetKeepsLogForArchiver() bool {
+	if x != nil {
+		return x.KeepsLogForArchiver
 	}
 	return false
 }
@@ -3529,7 +3547,7 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\frestore_time\x18\x04 \x01(\x03R\vrestoreTime\x122\n" +
 	"\aextents\x18\x05 \x03(\v2\x18.seqkv.cluster.v1.ExtentR\aextents\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x124\n" +
-	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\"\xe2\x0f\n" +
+	"\tbulk_load\x18< \x01(\v2\x17.seqkv.wire.v1.BulkLoadR\bbulkLoad\"\xbc\x10\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3568,7 +3586,9 @@ const file_seqkv_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x11is_log_index_full\x18* \x01(\bR\x0eisLogIndexFull\x12*\n" +
 	"\x11is_stop_requested\x182 \x01(\bR\x0fisStopRequested\x12+\n" +
 	"\x11unreachable_names\x183 \x03(\tR\x10unreachableNames\x12\x19\n" +
-	"\bhas_feed\x18P \x01(\bR\ahasFeed\x12\x12\n" +
+	"\bhas_feed\x18P \x01(\bR\ahasFeed\x12\"\n" +
+	"\fhas_archiver\x18\xae\x03 \x01(\bR\vhasArchiver\x124\n" +
+	"\x16keeps_log_for_archiver\x18\xaf\x03 \x01(\bR\x13keepsLogForArchiver\x12\x12\n" +
 	"\x04zone\x18< \x01(\tR\x04zone\x12!\n" +
 	"\fstored_bytes\x18= \x01(\x04R\vstoredBytes\x12\x12\n" +
 	"\x04load\x18> \x01(\x04R\x04load\x12%\n" +

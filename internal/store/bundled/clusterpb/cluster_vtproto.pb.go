@@ -495,6 +495,8 @@ func (m *Report) CloneVT() *Report {
 	r.IsLogIndexFull = m.IsLogIndexFull
 	r.IsStopRequested = m.IsStopRequested
 	r.HasFeed = m.HasFeed
+	r.HasArchiver = m.HasArchiver
+	r.KeepsLogForArchiver = m.KeepsLogForArchiver
 	r.Zone = m.Zone
 	r.StoredBytes = m.StoredBytes
 	r.Load = m.Load
@@ -2029,6 +2031,12 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if p, q := this.FreeBytes, that.FreeBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.HasArchiver != that.HasArchiver {
+		return false
+	}
+	if this.KeepsLogForArchiver != that.KeepsLogForArchiver {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4094,6 +4102,30 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsLogForArchiver {
+		i--
+		if m.KeepsLogForArchiver {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.HasArchiver {
+		i--
+		if m.HasArchiver {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.FreeBytes != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FreeBytes))
@@ -6620,6 +6652,12 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.FreeBytes != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.FreeBytes))
+	}
+	if m.HasArchiver {
+		n += 3
+	}
+	if m.KeepsLogForArchiver {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11399,6 +11437,46 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FreeBytes = &v
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasArchiver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasArchiver = bool(v != 0)
+		case 431:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsLogForArchiver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsLogForArchiver = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18801,6 +18879,46 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FreeBytes = &v
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasArchiver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasArchiver = bool(v != 0)
+		case 431:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsLogForArchiver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsLogForArchiver = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,6 +10,7 @@ import (
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
 	"github.com/seqkv/seqkv/internal/store/bundled/membership"
+	"github.com/seqkv/seqkv/internal/timing"
 )
 
 // FeedRetention decides what the logs keep for change feeds, within the limit for copies.
@@ -24,6 +25,9 @@ type FeedRetention struct {
 	releasedSequence atomic.Uint64
 	// lastFeedTime is when Set.RunTruncation last saw a report with a feed, or started with the marker.
 	lastFeedTime time.Time
+	// progressTime is when an archiver last reported to this process. archiverTime is when any process was last
+	// known to have one. Both are nil at first.
+	progressTime, archiverTime atomic.Pointer[time.Time]
 	// hasMarker is the state of the data directory's feed marker, and hasMarkerFailed that its last update failed.
 	hasMarker, hasMarkerFailed bool
 }
@@ -54,6 +58,24 @@ func (f *FeedRetention) Release(sequence uint64) { f.releasedSequence.Store(sequ
 // HasFeed returns the field of this process's report.
 func (f *FeedRetention) HasFeed() bool { return f.hasFeed.Load() }
 
+// RecordArchiver notes that an archiver has reported its progress to this process.
+func (f *FeedRetention) RecordArchiver() {
+	now := time.Now()
+	f.progressTime.Store(&now)
+	f.archiverTime.Store(&now)
+}
+
+// HasArchiver returns the field of this process's report.
+func (f *FeedRetention) HasArchiver() bool { return isRecent(&f.progressTime, timing.RequestTimeout) }
+
+// KeepsLogForArchiver returns the field of this process's report.
+func (f *FeedRetention) KeepsLogForArchiver() bool { return isRecent(&f.archiverTime, f.Duration) }
+
+func isRecent(moment *atomic.Pointer[time.Time], maxAge time.Duration) bool {
+	last := moment.Load()
+	return last != nil && time.Since(*last) <= maxAge
+}
+
 func (f *FeedRetention) isHolding(now time.Time) bool { return now.Sub(f.lastFeedTime) <= f.Duration }
 
 // loadMarker starts the retention anew if it had not ended when the process stopped. No consumer could
@@ -61,6 +83,8 @@ func (f *FeedRetention) isHolding(now time.Time) bool { return now.Sub(f.lastFee
 func (f *FeedRetention) loadMarker(directory *datadir.Directory) {
 	if f.hasMarker = directory.HasFeedMarker(); f.hasMarker {
 		f.lastFeedTime = time.Now()
+		// The marker does not tell the kind of the feed.
+		f.archiverTime.Store(new(f.lastFeedTime))
 	}
 }
 
@@ -92,6 +116,9 @@ func (f *FeedRetention) updateHold(
 	for _, report := range view.Reports {
 		if report.GetHasFeed() {
 			f.lastFeedTime = now
+		}
+		if report.GetHasArchiver() {
+			f.archiverTime.Store(&now)
 		}
 	}
 	markIndex = findMark(marks, math.MaxUint64, now.Add(-f.Duration))
