@@ -75,7 +75,7 @@ func (t *compactionTracker) isAnyRunning(matches func(pebble.CompactionInfo) boo
 func (e *Engine) runForcedCompactions() {
 	poll := time.NewTicker(garbagePollInterval)
 	defer poll.Stop()
-	garbage := &garbageCompactor{engine: e}
+	garbage, stale := &garbageCompactor{engine: e}, &staleCompactionFinder{engine: e}
 	for {
 		select {
 		case <-e.compactionSignal:
@@ -92,7 +92,7 @@ func (e *Engine) runForcedCompactions() {
 		} else {
 			err = errors.Join(e.compactLateOutcomes(sample), garbage.compactIfDue(sample))
 		}
-		if err != nil {
+		if err = errors.Join(err, stale.interruptIfDue(sample)); err != nil {
 			e.reportCompactionError(err)
 		}
 	}

@@ -211,7 +211,7 @@ func (e *Engine) reportError(err error) error {
 }
 
 func (e *Engine) reportCompactionError(err error) {
-	if e.lifetime.Err() == nil && e.corruption.Load() == nil && !errors.Is(err, errOpening) {
+	if e.lifetime.Err() == nil && e.corruption.Load() == nil && !errors.Is(err, errOpening) && !errors.Is(err, errStaleCompaction) {
 		e.options.Logger.Error("storage compaction failed", "error", e.reportError(err))
 	}
 }

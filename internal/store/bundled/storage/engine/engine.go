@@ -95,6 +95,8 @@ type Engine struct {
 	tables        *tableindex.Index
 	pageAdmission *pageAdmission
 	compactions   compactionTracker
+	// compactionGeneration grows to interrupt the running compactions.
+	compactionGeneration atomic.Int64
 	// depth is that at which Pebble compacts level 0. sublevelCount is a result of discountSublevels.
 	depth         int64
 	sublevelCount atomic.Int64

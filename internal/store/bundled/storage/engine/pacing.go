@@ -18,6 +18,8 @@ const (
 	checkpointCategory vfs.DiskWriteCategory = "checkpoint"
 	importCategory     vfs.DiskWriteCategory = "import"
 	bulkCategory       vfs.DiskWriteCategory = "bulk"
+	// compactionCategory is the name that Pebble uses.
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 
 	// The Raft log shares the disk, and its syncs wait behind large writes and deletes. So table
 	// files are written back every bytesPerSync, and written and deleted at a limited rate.
@@ -70,7 +72,7 @@ func (f *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 		f.engine.sleep(timing.MaxRetryDelay)
 		return nil, err
 	}
-	writer := &pacedWriter{file: file, fs: f, category: category, runStart: time.Now()}
+	writer := &pacedWriter{file: file, fs: f, category: category, runStart: time.Now(), generation: f.engine.compactionGeneration.Load()}
 	table := &bufferedFile{File: file, engine: f.engine, path: name}
 	// The parity comes first, because vfs.File.Write may modify its argument.
 	table.buffer = bufio.NewWriterSize(io.MultiWriter(&table.parity, writer), writeBufferBytes)
@@ -83,6 +85,8 @@ type pacedWriter struct {
 	category vfs.DiskWriteCategory
 	// runStart is when the last wait ended.
 	runStart time.Time
+	// generation is Engine.compactionGeneration at the creation of file.
+	generation int64
 }
 
 // getPauseShare returns how much of a full pause applies. It falls from 1 to 0 as the work
@@ -122,6 +126,10 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 	case bulkCategory:
 		// Without commits there is no sync of the log to delay.
 		counter, isUrgent = checkpointBytesCounter, e.history.isIdle()
+	case compactionCategory:
+		if w.generation != e.compactionGeneration.Load() {
+			return 0, errStaleCompaction
+		}
 	}
 	if !isUrgent && !e.options.isUnpaced {
 		// Both waits end early when the engine closes.
