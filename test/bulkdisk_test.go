@@ -168,3 +168,21 @@ func TestSnapshotOfCopyLeavesDiskSpaceToCommits(t *testing.T) {
 	waitForFreeBytes(t, cluster, wal.MaxReserveBytes)
 	runOnStores(t, cluster, "backup", "--output", filepath.Join(cluster.GetDirectory(), "backup"))
 }
+
+func TestRestoreThroughLogWaitsAtTheReserve(t *testing.T) {
+	t.Parallel()
+	source, target := startSingleStore(t), startSingleStore(t)
+	path := filepath.Join(source.GetDirectory(), "backup")
+	loadPlayers(t, source)
+	runOnStores(t, source, "backup", "--output", path)
+	// This disk is below the reserve of storage, and large enough for the log to accept the first batches.
+	require.NoError(t, target.UpdateSettings(target.Stores[0], func(settings *faultfs.Settings) {
+		settings.CapacityBytes, settings.CountedDirectory = 250<<20, target.Stores[0].DataDirectory
+	}))
+	waitForFreeBytes(t, target, 250<<20)
+	restore := startOnStores(t, target, "restore", "--input", path)
+	restore.waitForOutput(`waiting, because the disks of stores ["store-1"] are full`)
+	require.NoError(t, target.UpdateSettings(target.Stores[0], func(settings *faultfs.Settings) { settings.CapacityBytes = 0 }))
+	restore.requireSuccess()
+	requireAllPlayers(t, target)
+}

@@ -159,8 +159,9 @@ func restoreInto(command *cobra.Command, source *restoreSource, target archive.B
 	if status.ClusterId == source.clusterID {
 		return 0, errors.New("the data was taken from this cluster; restore requires a new cluster")
 	}
-	log := target.Cluster.OpenLog()
-	defer log.Close()
+	clusterLog := target.Cluster.OpenLog()
+	defer clusterLog.Close()
+	log := bulkload.NewRestoreLog(command.Context(), clusterLog, target.Cluster.GetEndpoint(), status, command.ErrOrStderr())
 	if err := bulkload.CheckSupport(status); err != nil && target.Part.Count > 1 {
 		return 0, fmt.Errorf("--part: %w", err)
 	} else if err != nil {

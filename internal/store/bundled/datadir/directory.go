@@ -14,7 +14,6 @@ import (
 
 	"github.com/seqkv/seqkv/internal/platform/dirsync"
 	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
-	"github.com/seqkv/seqkv/internal/store/bundled/log/wal"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -90,7 +89,7 @@ func (d *Directory) Close() error { return d.lock.Close() }
 func (d *Directory) MeasureUsage() {
 	if usage, err := d.FS.GetDiskUsage(d.path); err == nil {
 		d.freeBytes.Store(int64(min(usage.AvailBytes, unknownFreeBytes)))
-		d.logReserveBytes.Store(int64(wal.GetReserveBytes(usage.TotalBytes)))
+		d.logReserveBytes.Store(int64(GetLogReserveBytes(usage.TotalBytes)))
 	}
 }
 

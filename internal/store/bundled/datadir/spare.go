@@ -1,7 +1,17 @@
 package datadir
 
-// headroomDivisor gives the headroom as a share of the reserve.
-const headroomDivisor = 4
+const (
+	// MaxLogReserveBytes, or 1/logReserveDivisor of a smaller file system, is the reserve of the log.
+	MaxLogReserveBytes = 512 << 20
+	logReserveDivisor  = 20
+	// headroomDivisor gives the headroom as a share of the reserve.
+	headroomDivisor = 4
+)
+
+// GetLogReserveBytes returns the free space below which the log counts a file system of totalBytes as full.
+func GetLogReserveBytes(totalBytes uint64) uint64 {
+	return min(MaxLogReserveBytes, totalBytes/logReserveDivisor)
+}
 
 // SpareSpace is the disk space between the last measurement and the refusal of commits.
 type SpareSpace struct {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/seqkv/seqkv/internal/platform/dirsync"
+	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
 )
 
 const (
@@ -28,10 +29,8 @@ const (
 	zeroFillPause     = 10 * time.Millisecond
 	// spareRetention is how long unused files beyond the first are kept for recycling.
 	spareRetention = 2 * time.Minute
-	// MaxReserveBytes, or 1/reserveDivisor of a smaller file system, is the free space below which
-	// the disk counts as full.
-	MaxReserveBytes = 512 << 20
-	reserveDivisor  = 20
+	// MaxReserveBytes, or a share of a smaller file system, is the free space below which the disk counts as full.
+	MaxReserveBytes = datadir.MaxLogReserveBytes
 )
 
 type spareFile struct {
@@ -204,12 +203,7 @@ func (w *WAL) GetOccupiedBytes() int64 {
 // report its usage is full only when a write fails.
 func (p *filePool) isDiskFull() bool {
 	usage, err := p.fs.GetDiskUsage(p.path)
-	return err == nil && usage.AvailBytes < GetReserveBytes(usage.TotalBytes)
-}
-
-// GetReserveBytes returns the free space below which a file system of totalBytes counts as full.
-func GetReserveBytes(totalBytes uint64) uint64 {
-	return min(MaxReserveBytes, totalBytes/reserveDivisor)
+	return err == nil && usage.AvailBytes < datadir.GetLogReserveBytes(usage.TotalBytes)
 }
 
 // maintainSpares deletes one retired or surplus file, or prepares one if there is none.
