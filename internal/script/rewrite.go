@@ -146,11 +146,8 @@ func rewriteNumber(literal *ast.NumberExpr) error {
 }
 
 // splitIterator returns a block that evaluates the three values of the iterator into temporary variables before loop.
-// Unless they come from one call, the compiler initializes only as many of them as loop has variables.
+// The compiler initializes only as many of them as loop has variables, and overwrites the result of a leading call.
 func splitIterator(loop *ast.GenericForStmt) ast.Stmt {
-	if len(loop.Exprs) == 1 && hasMultipleValues(loop.Exprs[0]) {
-		return loop
-	}
 	line := loop.Line()
 	declaration := &ast.LocalAssignStmt{Names: []string{"(iterator)", "(state)", "(control)"}, Exprs: loop.Exprs}
 	loop.Exprs = nil
