@@ -1,14 +1,10 @@
 package script
 
 import (
-	"errors"
 	"fmt"
-	"reflect"
-	"slices"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
-	"github.com/yuin/gopher-lua/parse"
 )
 
 // CheckSyntax returns the error with which every call of source would fail to compile, if any.
@@ -18,36 +14,33 @@ func CheckSyntax(source string) error {
 }
 
 func compile(source string) (prototype *lua.FunctionProto, err error) {
+	if errLayout != nil {
+		return nil, errLayout
+	}
 	defer func() {
-		if cause := recover(); cause != nil {
+		switch cause := recover().(type) {
+		case nil:
+		case syntaxError:
+			err = cause
+		default:
 			err = fmt.Errorf("script cannot be compiled: %v", cause)
 		}
 	}()
-	statements, err := parse.Parse(strings.NewReader(strings.TrimPrefix(source, "\ufeff")), chunkName)
-	if err == nil {
-		err = new(rewriter).rewriteTree(reflect.ValueOf(statements), 0)
+	c := compiler{
+		lexer: lexer{source: strings.TrimPrefix(source, "\ufeff"), line: 1}, token: token{line: 1},
+		variables: map[string]*variable{}, isWrapped: strings.HasPrefix(source, redisPrefix),
 	}
-	if err == nil {
-		prototype, err = lua.Compile(statements, chunkName)
-	}
-	if err != nil {
-		return nil, errors.New(strings.Join(strings.Fields(err.Error()), " "))
-	}
-	trimPrototype(prototype)
-	return prototype, nil
+	return c.parseChunk(), nil
 }
 
-// trimPrototype frees the spare capacity of a compiled function, about 13 KB, and stops its calls from creating the
-// table arg of Lua 5.0.
-func trimPrototype(p *lua.FunctionProto) {
-	p.IsVarArg &^= lua.VarArgNeedsArg
-	p.Code, p.DbgSourcePositions = slices.Clone(p.Code), slices.Clone(p.DbgSourcePositions)
-	p.Constants, p.FunctionPrototypes = slices.Clone(p.Constants), slices.Clone(p.FunctionPrototypes)
-	p.DbgLocals, p.DbgCalls = nil, nil
-	for _, nested := range p.FunctionPrototypes {
-		trimPrototype(nested)
+// getCompileSteps returns the cost of compile for the slowest source of that length. See BenchmarkCompile.
+func getCompileSteps(source string) int {
+	steps := 2000 + 20*len(source)
+	// Only a numeral with an exponent can cost more than its bytes.
+	for offset := 0; offset < len(source)-1; offset++ {
+		if source[offset+1]|0x20 == 'e' && (isDecimalDigit(source[offset]) || source[offset] == '.') {
+			steps += getParseSteps(source[offset:])
+		}
 	}
+	return steps
 }
-
-// getCompileSteps returns the cost of compile, which searches the constants of a function linearly.
-func getCompileSteps(source string) int { return 2000 + 40*len(source) + len(source)*len(source)/100 }

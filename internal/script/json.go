@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -25,10 +26,12 @@ type jsonDecoder struct {
 func (r *Runtime) listJSONFunctions() map[string]lua.LGFunction {
 	return map[string]lua.LGFunction{
 		"encode": func(state *lua.LState) int {
+			r.checkSingleArgument("cjson.encode")
 			r.buffer = r.appendJSON(r.buffer[:0], state.Get(1), 0)
 			return r.returnString(string(r.buffer))
 		},
 		"decode": func(*lua.LState) int {
+			r.checkSingleArgument("cjson.decode")
 			text := r.checkString(1)
 			r.charge(2*tokenSteps + 2*len(text)/scannedBytesPerStep)
 			r.input.Reset()
@@ -40,6 +43,12 @@ func (r *Runtime) listJSONFunctions() map[string]lua.LGFunction {
 			}
 			return r.returnValue(value)
 		},
+	}
+}
+
+func (r *Runtime) checkSingleArgument(function string) {
+	if count := r.state.GetTop(); count != 1 {
+		r.fail("%s has %d arguments, expected 1", function, count)
 	}
 }
 
@@ -69,7 +78,7 @@ func (r *Runtime) decodeJSON(depth int) lua.LValue {
 		return lua.LString(token.String())
 	case '0':
 		number, ok := r.convertToNumber(lua.LString(token.String()))
-		if !ok {
+		if !ok || math.IsInf(number, 0) {
 			r.fail("JSON number %.32s is out of range", token.String())
 		}
 		return lua.LNumber(number)
@@ -123,11 +132,29 @@ func (r *Runtime) appendQuoted(buffer []byte, text string) []byte {
 	return quoted
 }
 
+// maxSparseLength is the length up to which an array may have any number of holes, as in Redis.
+const maxSparseLength = 10
+
+// checkDensity ends the call if most of elements are holes, which would be decoded as cjson.null and so as true.
+func (r *Runtime) checkDensity(elements []lua.LValue) {
+	r.charge(len(elements) / valuesPerStep)
+	count := 0
+	for _, element := range elements {
+		if element != lua.LNil {
+			count++
+		}
+	}
+	if len(elements) > max(2*count, maxSparseLength) {
+		r.fail("a sparse array cannot be encoded: it has %d elements up to index %d; use string keys", count, len(elements))
+	}
+}
+
 // appendTable encodes a table with only the indexes from 1 as an array. An empty one is an object, unless it was
 // decoded from an array.
 func (r *Runtime) appendTable(buffer []byte, table *lua.LTable, depth int) []byte {
 	length := r.getLength(table)
 	if key, _, _ := r.findNext(table, length); key == lua.LNil && (length > 0 || table.Metatable == r.arrayMarker) {
+		r.checkDensity(*getArray(table))
 		buffer = append(buffer, '[')
 		for index, element := range *getArray(table) {
 			if index > 0 {

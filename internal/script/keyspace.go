@@ -142,6 +142,9 @@ func (r *Runtime) add(*lua.LState) int {
 	if reason != txn.FailureNone {
 		r.fail("value of key %.64q is not a decimal int64, or the sum overflows int64", s.key)
 	}
+	if sum > maxExactInteger || sum < -maxExactInteger {
+		return r.returnString(s.Data)
+	}
 	return r.returnNumber(float64(sum))
 }
 

@@ -8,8 +8,9 @@ import (
 	lua "github.com/yuin/gopher-lua"
 )
 
-// The interpreter has no hook that shows the next instruction or the size of a table, so the meter reads these private
-// fields. They are found by name and type. With a release of the library that lacks one, every script fails.
+// The interpreter has no hook that shows the next instruction or the size of a table, and its compiler alone can create a
+// function, so this package uses these private fields.
+// They are found by name and type. With a release of the library that lacks one, every script fails.
 
 // errLayout is set if a field is missing.
 var errLayout error
@@ -23,6 +24,9 @@ var (
 	arrayField     = findField(reflect.TypeFor[lua.LTable](), "array", reflect.TypeFor[[]lua.LValue]())
 	hashKeysField  = findField(reflect.TypeFor[lua.LTable](), "keys", reflect.TypeFor[[]lua.LValue]())
 	keyIndexField  = findField(reflect.TypeFor[lua.LTable](), "k2i", reflect.TypeFor[map[lua.LValue]int]())
+	registryField  = findField(reflect.TypeFor[lua.LState](), "reg", nil)
+	stackField     = findField(registryField.Type.Elem(), "array", reflect.TypeFor[[]lua.LValue]())
+	stringsField   = findField(reflect.TypeFor[lua.FunctionProto](), "stringConstants", reflect.TypeFor[[]string]())
 )
 
 // findField returns a field of owner that has the type expected, or any pointer type if that is nil.
@@ -60,11 +64,28 @@ func (f frame) getInstruction() uint32 {
 	return f.getPrototype().Code[*getField[int](f.pointer, &counterField)-1]
 }
 
+// takeNextInstruction returns the instruction after getInstruction, which the interpreter then skips.
+func (f frame) takeNextInstruction() instruction {
+	*getField[int](f.pointer, &counterField)++
+	return instruction(f.getInstruction())
+}
+
 func (f frame) getArgumentCount() int { return *getField[int](f.pointer, &argumentsField) }
 
 // getStackSize returns the number of stack values of f and its callers.
 func (f frame) getStackSize() int {
 	return *getField[int](f.pointer, &baseField) + int(f.getPrototype().NumUsedRegisters)
+}
+
+// restoreStackLimit undoes the growth by which the interpreter makes room for an error on a full stack.
+func restoreStackLimit(state *lua.LState) {
+	stack := getField[[]lua.LValue](*getField[unsafe.Pointer](unsafe.Pointer(state), &registryField), &stackField)
+	*stack = (*stack)[:maxStackValues:maxStackValues]
+}
+
+// setStringConstants gives prototype the text of each of its constants, from which the interpreter takes field names.
+func setStringConstants(prototype *lua.FunctionProto, texts []string) {
+	*getField[[]string](unsafe.Pointer(prototype), &stringsField) = texts
 }
 
 // getArray returns the elements of table with the indexes from 1, among which there may be nil values.

@@ -2,6 +2,7 @@ package script
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -33,7 +34,7 @@ func (r *Runtime) openState() {
 		r.fail("global variable %.64q does not exist", state.Get(2).String())
 		return 0
 	}})
-	stringMetatable := r.newLibrary(r.listCoercions())
+	stringMetatable := r.newLibrary(nil)
 	stringMetatable.RawSetString("__index", stringLibrary)
 	state.SetMetatable(lua.LString(""), stringMetatable)
 	state.G.Registry.RawSetInt(1, state.NewFunction(r.runProgram))
@@ -60,6 +61,21 @@ func (r *Runtime) returnString(text string) int    { return r.returnValue(lua.LS
 
 func (r *Runtime) failArgument(index int, expected string) {
 	r.fail("argument %d has type %s, expected %s", index, r.state.Get(index).Type(), expected)
+}
+
+// checkValuePresent returns the argument at index, which may be nil but not missing.
+func (r *Runtime) checkValuePresent(index int) lua.LValue {
+	if r.state.GetTop() < index {
+		r.fail("argument %d is missing, expected a value", index)
+	}
+	return r.state.Get(index)
+}
+
+// checkReturnCount ends the call if the current function may not return count values.
+func (r *Runtime) checkReturnCount(count int) {
+	if count > maxReturnedValues-r.state.GetTop() {
+		r.fail("too many results: %d values and %d arguments, limit is %d in all", count, r.state.GetTop(), maxReturnedValues)
+	}
 }
 
 func (r *Runtime) checkTable(index int) *lua.LTable {
@@ -100,6 +116,15 @@ func (r *Runtime) checkOptionalInteger(index, defaultValue int) int {
 		return defaultValue
 	}
 	return r.checkInteger(index)
+}
+
+// checkOptionalIndex is checkOptionalInteger for a table index, which would name another element if it were limited.
+func (r *Runtime) checkOptionalIndex(index, defaultValue int) int {
+	integer := r.checkOptionalInteger(index, defaultValue)
+	if integer == math.MinInt32 || integer == math.MaxInt32 {
+		r.fail("argument %d is %v, expected an index of less than 2^31-1 in magnitude", index, r.checkNumber(index))
+	}
+	return integer
 }
 
 func (r *Runtime) convertToString(value lua.LValue) (string, bool) {
@@ -149,109 +174,70 @@ func (r *Runtime) appendExactNumber(buffer []byte, value lua.LNumber) []byte {
 	return strconv.AppendFloat(buffer, float64(value), 'f', -1, 64)
 }
 
-// numberPadding has the characters that may surround a number in a string.
-const numberPadding = " \t\n\v\f\r"
-
-// maxNumberBytes keeps the conversion of a string short.
-const maxNumberBytes = 64
-
-// convertToNumber follows Lua 5.1. The interpreter's own conversion would take "010" for an octal number.
+// convertToNumber follows Lua 5.1.
 func (r *Runtime) convertToNumber(value lua.LValue) (float64, bool) {
 	switch value := value.(type) {
 	case lua.LNumber:
 		return float64(value), true
 	case lua.LString:
-		if len(value) > maxNumberBytes {
-			return 0, false
-		}
-		r.charge(conversionSteps / 2)
-		text := strings.Trim(string(value), numberPadding)
-		if integer, err := strconv.ParseInt(text, 10, 64); err == nil {
+		r.charge(conversionSteps/2 + len(value)/scannedBytesPerStep)
+		text := trimNumeral(string(value))
+		// Only parseNumeral keeps the sign of zero.
+		if integer, err := strconv.ParseInt(text, 10, 64); err == nil && (integer != 0 || text[0] != '-') {
 			return float64(integer), true
 		}
-		r.charge(slowConversionSteps)
-		if strings.ContainsAny(text, "xX") {
-			number, err := strconv.ParseFloat(text+"p0", 64)
-			return number, err == nil && !strings.Contains(text, "_")
-		}
-		return r.parseFloat(text)
+		r.charge(getParseSteps(text))
+		return parseNumeral(text)
 	}
 	return 0, false
 }
 
-// slowConversionSteps is the cost of a conversion to a number that is no integer.
-const slowConversionSteps = 30
-
-// parseFloat parses a finite decimal number of at most maxNumberBytes.
-func (r *Runtime) parseFloat(text string) (float64, bool) {
-	// Many digits or an exponent can need arbitrary precision.
-	if len(text) > 20 || strings.ContainsAny(text, "eE") {
-		r.charge(100 * slowConversionSteps)
-	}
-	number, err := strconv.ParseFloat(text, 64)
-	return number, err == nil && !math.IsInf(number, 0) && !math.IsNaN(number) && !strings.Contains(text, "_")
-}
-
-// listCoercions returns the arithmetic of strings.
-func (r *Runtime) listCoercions() map[string]lua.LGFunction {
-	newOperator := func(operate func(x, y float64) float64) lua.LGFunction {
-		return func(state *lua.LState) int {
-			r.charge(2 * functionSteps)
-			x, isLeftValid := r.convertToNumber(state.Get(1))
-			y, isRightValid := r.convertToNumber(state.Get(state.GetTop()))
-			if !isLeftValid || !isRightValid {
-				r.fail("arithmetic on a value that is not a number")
-			}
-			return r.returnNumber(operate(x, y))
-		}
-	}
-	return map[string]lua.LGFunction{
-		"__add": newOperator(func(x, y float64) float64 { return x + y }),
-		"__sub": newOperator(func(x, y float64) float64 { return x - y }),
-		"__mul": newOperator(func(x, y float64) float64 { return x * y }),
-		"__div": newOperator(func(x, y float64) float64 { return x / y }),
-		"__mod": newOperator(func(x, y float64) float64 { return x - math.Floor(x/y)*y }),
-		"__pow": newOperator(math.Pow),
-		"__unm": newOperator(func(x, _ float64) float64 { return -x }),
-	}
-}
-
 func (r *Runtime) newMathLibrary() *lua.LTable {
 	functions := map[string]lua.LGFunction{
-		"min": r.newReduction(math.Min), "max": r.newReduction(math.Max), "pow": r.newReduction(math.Pow),
-		"fmod": r.newReduction(func(x, y float64) float64 {
-			r.charge(getRemainderSteps(lua.LNumber(x), lua.LNumber(y)))
-			return math.Mod(x, y)
-		}),
+		"min": r.newReduction(func(x, y float64) bool { return x < y }),
+		"max": r.newReduction(func(x, y float64) bool { return x > y }),
+		"pow": func(*lua.LState) int {
+			x, y := r.checkNumber(1), r.checkNumber(2)
+			r.charge(getPowerSteps(x, y))
+			return r.returnNumber(computePower(x, y))
+		},
+		"fmod": func(*lua.LState) int {
+			x, y := r.checkNumber(1), r.checkNumber(2)
+			r.charge(getRemainderSteps(x, y))
+			return r.returnNumber(math.Mod(x, y))
+		},
 	}
-	for name, function := range map[string]func(float64) float64{
-		"abs": math.Abs, "ceil": math.Ceil, "floor": math.Floor, "sqrt": math.Sqrt, "exp": math.Exp, "log": math.Log,
-		"log10": computeLog10, "sin": math.Sin, "cos": math.Cos, "tan": math.Tan, "asin": math.Asin, "acos": math.Acos,
-		"atan": math.Atan,
-	} {
-		functions[name] = func(*lua.LState) int { return r.returnNumber(function(r.checkNumber(1))) }
+	// addFunctions charges largeSteps more for an argument above maxSmallAngle.
+	addFunctions := func(steps, largeSteps int, added map[string]func(float64) float64) {
+		for name, function := range added {
+			functions[name] = func(*lua.LState) int {
+				x := r.checkNumber(1)
+				if r.charge(steps); math.Abs(x) > maxSmallAngle {
+					r.charge(largeSteps)
+				}
+				return r.returnNumber(function(x))
+			}
+		}
 	}
+	addFunctions(0, 0, map[string]func(float64) float64{"abs": math.Abs, "ceil": math.Ceil, "floor": math.Floor, "sqrt": math.Sqrt})
+	addFunctions(seriesSteps, 0, map[string]func(float64) float64{"exp": computeExp, "log": computeLog, "log10": computeLog10})
+	addFunctions(seriesSteps, largeAngleSteps, map[string]func(float64) float64{"sin": computeSin, "cos": computeCos, "tan": computeTan})
+	addFunctions(2*seriesSteps, 0, map[string]func(float64) float64{"asin": computeAsin, "acos": computeAcos, "atan": computeAtan})
 	library := r.newLibrary(functions)
 	library.RawSetString("huge", lua.LNumber(math.Inf(1)))
 	library.RawSetString("pi", lua.LNumber(math.Pi))
 	return library
 }
 
-// computeLog10 is exact for a power of ten, unlike math.Log10.
-func computeLog10(number float64) float64 {
-	logarithm := math.Log10(number)
-	if exponent := math.Round(logarithm); math.Abs(exponent) <= 308 && math.Pow10(int(exponent)) == number {
-		return exponent
-	}
-	return logarithm
-}
-
-func (r *Runtime) newReduction(combine func(x, y float64) float64) lua.LGFunction {
+// newReduction returns a function that selects one of its arguments. As in Lua, only the first can be selected if it is NaN.
+func (r *Runtime) newReduction(isPreferred func(x, y float64) bool) lua.LGFunction {
 	return func(state *lua.LState) int {
 		r.charge(2 * state.GetTop())
 		result := r.checkNumber(1)
 		for index := 2; index <= state.GetTop(); index++ {
-			result = combine(result, r.checkNumber(index))
+			if number := r.checkNumber(index); isPreferred(number, result) {
+				result = number
+			}
 		}
 		return r.returnNumber(result)
 	}
@@ -279,15 +265,15 @@ func (r *Runtime) listBaseFunctions() map[string]lua.LGFunction {
 		"next": r.advancePairs, "pairs": newIterator(r.advancePairs, lua.LNil),
 		"ipairs": newIterator(func(*lua.LState) int {
 			index := r.checkInteger(2) + 1
-			if element := r.checkTable(1).RawGetInt(index); element != lua.LNil {
+			if element := r.checkTable(1).RawGet(lua.LNumber(index)); element != lua.LNil {
 				return r.returnNumber(float64(index)) + r.returnValue(element)
 			}
 			return 0
 		}, lua.LNumber(0)),
 		"select":   r.selectArguments,
 		"tonumber": r.convertArgumentToNumber,
-		"tostring": func(state *lua.LState) int { return r.returnString(r.formatValue(state.Get(1))) },
-		"type":     func(state *lua.LState) int { return r.returnString(state.Get(1).Type().String()) },
+		"tostring": func(*lua.LState) int { return r.returnString(r.formatValue(r.checkValuePresent(1))) },
+		"type":     func(*lua.LState) int { return r.returnString(r.checkValuePresent(1).Type().String()) },
 		"unpack":   r.unpackTable,
 	}
 }
@@ -305,7 +291,7 @@ func (r *Runtime) failWith(message lua.LValue, defaultText string) {
 	r.fail("%s", defaultText)
 }
 
-// formatValue is tostring, which shows no addresses.
+// formatValue is tostring. In place of an address it shows a number that is the same in every execution of the call.
 func (r *Runtime) formatValue(value lua.LValue) string {
 	if text, ok := r.convertToString(value); ok {
 		return text
@@ -313,21 +299,32 @@ func (r *Runtime) formatValue(value lua.LValue) string {
 	if value.Type() == lua.LTNil || value.Type() == lua.LTBool {
 		return value.String()
 	}
-	return value.Type().String()
+	if value == r.null {
+		return "userdata: (nil)"
+	}
+	r.charge(hashEntrySteps)
+	number, isFound := r.objectNumbers[value]
+	if !isFound {
+		if r.objectNumbers == nil {
+			r.objectNumbers = map[lua.LValue]int{}
+		}
+		number = len(r.objectNumbers) + 1
+		r.objectNumbers[value] = number
+	}
+	return fmt.Sprintf("%s: 0x%08x", value.Type(), number)
 }
 
-func (r *Runtime) convertArgumentToNumber(state *lua.LState) int {
+func (r *Runtime) convertArgumentToNumber(*lua.LState) int {
 	if base := r.checkOptionalInteger(2, 10); base != 10 {
-		r.charge(slowConversionSteps)
-		if text := r.checkString(1); len(text) <= maxNumberBytes && base != 0 {
-			if text = strings.Trim(text, numberPadding); base == 16 {
-				text = strings.TrimPrefix(strings.ToLower(text), "0x")
-			}
-			if integer, err := strconv.ParseInt(text, base, 64); err == nil {
-				return r.returnNumber(float64(integer))
-			}
+		text := r.checkString(1)
+		if base < 2 || base > 36 {
+			r.fail("base of tonumber is %d, expected 2 to 36", base)
 		}
-	} else if number, ok := r.convertToNumber(state.Get(1)); ok {
+		r.charge(2*conversionSteps + len(text)/scannedBytesPerStep)
+		if number, ok := parseUnsigned(trimNumeral(text), base); ok {
+			return r.returnNumber(number)
+		}
+	} else if number, ok := r.convertToNumber(r.checkValuePresent(1)); ok {
 		return r.returnNumber(number)
 	}
 	return r.returnValue(lua.LNil)
@@ -335,7 +332,7 @@ func (r *Runtime) convertArgumentToNumber(state *lua.LState) int {
 
 func (r *Runtime) selectArguments(state *lua.LState) int {
 	count := state.GetTop() - 1
-	if state.Get(1) == lua.LString("#") {
+	if text, _ := state.Get(1).(lua.LString); strings.HasPrefix(string(text), "#") {
 		return r.returnNumber(float64(count))
 	}
 	index := r.checkInteger(1)

@@ -13,6 +13,10 @@ const (
 	// functionSteps is the cost of a function call, and conversionSteps that of one between a number and a string.
 	functionSteps   = 6
 	conversionSteps = 12
+	// seriesSteps is the cost of a logarithm, an exponential or a sine, and largeAngleSteps that of reducing an angle
+	// above maxSmallAngle.
+	seriesSteps     = 15
+	largeAngleSteps = 200
 	// elementSteps is the cost of a new array element or string, and hashEntrySteps that of any other table entry.
 	elementSteps   = 5
 	hashEntrySteps = 40
@@ -71,9 +75,9 @@ func (h *instructionHook) Done() <-chan struct{} {
 }
 
 // variableCostOpcodes has a bit for each opcode that getExtraSteps handles.
-const variableCostOpcodes uint64 = 1<<lua.OP_MOVEN | 1<<lua.OP_LOADNIL | 1<<lua.OP_GETGLOBAL | 1<<lua.OP_SETGLOBAL |
+const variableCostOpcodes uint64 = 1<<lua.OP_NOP | 1<<lua.OP_LOADNIL | 1<<lua.OP_GETGLOBAL | 1<<lua.OP_SETGLOBAL |
 	1<<lua.OP_GETTABLE | 1<<lua.OP_GETTABLEKS | 1<<lua.OP_SELF | 1<<lua.OP_SETTABLE | 1<<lua.OP_SETTABLEKS |
-	1<<lua.OP_NEWTABLE | 1<<lua.OP_SETLIST | 1<<lua.OP_MOD | 1<<lua.OP_POW | 1<<lua.OP_LEN | 1<<lua.OP_CONCAT |
+	1<<lua.OP_NEWTABLE | 1<<lua.OP_SETLIST | 1<<lua.OP_LEN | 1<<lua.OP_CONCAT |
 	1<<lua.OP_EQ | 1<<lua.OP_LT | 1<<lua.OP_LE | 1<<lua.OP_CALL | 1<<lua.OP_TAILCALL | 1<<lua.OP_RETURN |
 	1<<lua.OP_TFORLOOP | 1<<lua.OP_CLOSE | 1<<lua.OP_CLOSURE | 1<<lua.OP_VARARG | 1<<lua.OP_FORPREP
 
@@ -83,8 +87,9 @@ func (r *Runtime) getExtraSteps(current frame, instruction uint32) int {
 	a, b, c := int(instruction>>18)&0xff, int(instruction&0x1ff), int(instruction>>9)&0x1ff
 	wideOperand := int(instruction & 0x3ffff)
 	switch opcode := int(instruction >> 26); opcode {
-	case lua.OP_MOVEN:
-		return c / valuesPerStep
+	case lua.OP_NOP:
+		r.executeArithmetic(current)
+		return 1
 	case lua.OP_LOADNIL:
 		return max(b-a, 0) / valuesPerStep
 	case lua.OP_GETGLOBAL:
@@ -102,8 +107,6 @@ func (r *Runtime) getExtraSteps(current frame, instruction uint32) int {
 		return tableSteps + b/valuesPerStep + 2*c
 	case lua.OP_SETLIST:
 		return firstArraySteps + 2*r.countValues(a, b)
-	case lua.OP_MOD, lua.OP_POW:
-		return getRemainderSteps(r.getOperand(current, b), r.getOperand(current, c))
 	case lua.OP_LEN:
 		if table, ok := r.getOperand(current, b).(*lua.LTable); ok {
 			r.getLength(table)
@@ -149,9 +152,43 @@ func (r *Runtime) getExtraSteps(current frame, instruction uint32) int {
 	return 0
 }
 
+// executeArithmetic executes the instruction after a NOP. The interpreter has another remainder and another power than
+// Lua, another conversion of strings, and no negative zero.
+func (r *Runtime) executeArithmetic(current frame) {
+	next := current.takeNextInstruction()
+	opcode, left := next.getOpcode(), r.getOperand(current, next.getB())
+	right := left
+	if opcode != lua.OP_UNM {
+		right = r.getOperand(current, next.getC())
+	}
+	x, isLeftValid := r.convertToNumber(left)
+	y, isRightValid := r.convertToNumber(right)
+	if !isLeftValid || !isRightValid {
+		r.fail("cannot perform %s operation between %s and %s: an operand is not a number",
+			arithmeticNames[opcode-lua.OP_ADD], left.Type(), right.Type())
+	}
+	if opcode == lua.OP_POW {
+		r.charge(getPowerSteps(x, y))
+	}
+	index := next.getA() + 1
+	if r.state.GetTop() < index {
+		r.state.SetTop(index)
+	}
+	r.state.Replace(index, lua.LNumber(computeArithmetic(opcode, x, y)))
+}
+
+// arithmeticNames has the opcodes from OP_ADD to OP_UNM.
+var arithmeticNames = [...]string{"add", "sub", "mul", "div", "mod", "pow", "unm"}
+
+func getPowerSteps(x, y float64) int {
+	if y == 2 || isSmallPower(x, y) {
+		return functionSteps
+	}
+	return 2 * seriesSteps
+}
+
 // getOperand returns the register or the constant that an operand of an instruction names.
 func (r *Runtime) getOperand(current frame, operand int) lua.LValue {
-	const constantFlag = 1 << 8
 	if operand&constantFlag != 0 {
 		return current.getPrototype().Constants[operand&^constantFlag]
 	}
@@ -168,17 +205,19 @@ func (r *Runtime) countValues(first, count int) int {
 
 func getCallSteps(callee lua.LValue) int {
 	if function, ok := callee.(*lua.LFunction); ok && !function.IsG {
-		return functionSteps + int(function.Proto.NumUsedRegisters)/valuesPerStep
+		steps := functionSteps + int(function.Proto.NumUsedRegisters)/valuesPerStep
+		if function.Proto.IsVarArg&lua.VarArgNeedsArg != 0 {
+			steps += tableSteps + firstArraySteps + firstHashSteps
+		}
+		return steps
 	}
 	return functionSteps
 }
 
 // getRemainderSteps returns the cost of math.Mod, which iterates once per bit of the quotient.
-func getRemainderSteps(dividend, divisor lua.LValue) int {
-	x, _ := dividend.(lua.LNumber)
-	y, _ := divisor.(lua.LNumber)
-	_, xExponent := math.Frexp(float64(x))
-	_, yExponent := math.Frexp(float64(y))
+func getRemainderSteps(dividend, divisor float64) int {
+	_, xExponent := math.Frexp(dividend)
+	_, yExponent := math.Frexp(divisor)
 	return 2 + max(xExponent-yExponent, 0)
 }
 

@@ -74,9 +74,15 @@ func (m *matcher) matchSequence(position int, pattern string) int {
 			return position
 		case pattern == "$":
 			return noMatch
-		case strings.HasPrefix(pattern, "%b") && len(pattern) >= 4:
+		case strings.HasPrefix(pattern, "%b"):
+			if len(pattern) < 4 {
+				m.runtime.fail("pattern lacks the two characters after '%%b'")
+			}
 			position, pattern = m.matchBalanced(position, pattern[2], pattern[3]), pattern[4:]
-		case strings.HasPrefix(pattern, "%f["):
+		case strings.HasPrefix(pattern, "%f"):
+			if !strings.HasPrefix(pattern, "%f[") {
+				m.runtime.fail("pattern lacks a '[' after '%%f'")
+			}
 			set := m.cutClass(pattern[2:])
 			if m.matchesByte(set, m.getByte(position-1)) || !m.matchesByte(set, m.getByte(position)) {
 				return noMatch
@@ -172,8 +178,11 @@ func (m *matcher) matchBalanced(position int, opening, closing byte) int {
 }
 
 func (m *matcher) matchReference(position, index int) int {
-	if index < 0 || index >= len(m.captures) || m.captures[index].end < 0 {
+	if index < 0 || index >= len(m.captures) || m.captures[index].end == openCapture {
 		m.runtime.fail("pattern has an invalid capture index %%%d", index+1)
+	}
+	if m.captures[index].end == positionCapture {
+		return noMatch
 	}
 	captured := m.text[m.captures[index].start:m.captures[index].end]
 	if m.runtime.charge(len(captured) / copiedBytesPerStep); !strings.HasPrefix(m.text[position:], captured) {
@@ -238,6 +247,9 @@ func matchesSet(set string, character byte) bool {
 		isMatch, length := set[0] == character, 1
 		if set[0] == '%' && len(set) >= 2 {
 			isMatch, length = matchesEscape(set[1], character), 2
+		} else if set == "%" {
+			// A range has ended with the first half of "%%". Lua lets the second half escape the closing bracket.
+			isMatch = character == ']'
 		} else if len(set) >= 3 && set[1] == '-' {
 			isMatch, length = set[0] <= character && character <= set[2], 3
 		}
@@ -308,7 +320,8 @@ func (m *matcher) pushCaptures(start, end, minCount int) int {
 func (r *Runtime) findPattern(returnsBounds bool) int {
 	m := r.newMatcher()
 	start, end := min(max(resolvePosition(m.text, r.checkOptionalInteger(3, 1))-1, 0), len(m.text)), noMatch
-	if returnsBounds && lua.LVAsBool(r.state.Get(4)) {
+	r.charge(len(m.pattern) / scannedBytesPerStep)
+	if returnsBounds && (lua.LVAsBool(r.state.Get(4)) || !strings.ContainsAny(m.pattern, "^$*+?.([%-")) {
 		for ; start+len(m.pattern) <= len(m.text); start++ {
 			if r.charge(1 + len(m.pattern)/copiedBytesPerStep); strings.HasPrefix(m.text[start:], m.pattern) {
 				end = start + len(m.pattern)
@@ -344,6 +357,9 @@ func (r *Runtime) iterateMatches(state *lua.LState) int {
 func (r *Runtime) replaceMatches(*lua.LState) int {
 	m := r.newMatcher()
 	isAnchored, maxCount := m.cutAnchor(), r.checkOptionalInteger(4, len(m.text)+1)
+	if kind := r.state.Get(3).Type(); kind != lua.LTString && kind != lua.LTNumber && kind != lua.LTTable && kind != lua.LTFunction {
+		r.failArgument(3, "string, table or function")
+	}
 	var result []byte
 	count, position, copiedEnd := 0, 0, 0
 	for ; count < maxCount && (count == 0 || !isAnchored); count++ {
@@ -386,9 +402,13 @@ func (m *matcher) appendReplacement(result []byte, start, end int) []byte {
 func (m *matcher) appendTemplate(result []byte, template string, start, end int) []byte {
 	r := m.runtime
 	for {
-		literal, rest, _ := strings.Cut(template, "%")
-		if result = r.appendString(result, literal); rest == "" {
+		literal, rest, hasEscape := strings.Cut(template, "%")
+		if result = r.appendString(result, literal); !hasEscape {
 			return result
+		}
+		if rest == "" {
+			// Lua 5.1 would append the zero byte that ends the string.
+			r.fail("replacement ends with '%%'; write '%%%%' for a percent sign")
 		}
 		text := rest[:1]
 		if rest[0] == '0' {

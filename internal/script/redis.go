@@ -15,15 +15,28 @@ import (
 // redisCallSteps is the cost of redis.call, apart from its arguments and its reply.
 const redisCallSteps = 30
 
+// redisPrefix starts every result of WrapForRedis.
+const redisPrefix = "return redis.encode_reply((function(...) "
+
 // WrapForRedis returns a script whose result is the RESP encoding of what source returns. It keeps the line numbers.
 // source must pass CheckSyntax.
 func WrapForRedis(source string, protocolVersion int) string {
-	return fmt.Sprintf("return redis.encode_reply((function(...) %s\nend)(), %d)", source, protocolVersion)
+	return fmt.Sprintf("%s%s\nend)(), %d)", redisPrefix, source, protocolVersion)
 }
 
 func (r *Runtime) newRedisLibrary() *lua.LTable {
 	newReplyFunction := func(field string) lua.LGFunction {
-		return func(*lua.LState) int { return r.returnValue(r.newReplyTable(field, r.checkString(1))) }
+		return func(state *lua.LState) int {
+			text, ok := state.Get(1).(lua.LString)
+			switch {
+			case !ok || state.GetTop() != 1:
+				r.fail("a reply has %d arguments and the first has type %s, expected one string", state.GetTop(), state.Get(1).Type())
+			case field == "err":
+				r.charge(len(text) / scannedBytesPerStep)
+				text = lua.LString(normalizeErrorReply(string(text)))
+			}
+			return r.returnValue(r.newReplyTable(field, string(text)))
+		}
 	}
 	return r.newLibrary(map[string]lua.LGFunction{
 		"call":        func(*lua.LState) int { return r.callRedis(false) },
@@ -36,6 +49,15 @@ func (r *Runtime) newRedisLibrary() *lua.LTable {
 		// Scripts for Redis before version 5 call this.
 		"replicate_commands": func(*lua.LState) int { return r.returnValue(lua.LTrue) },
 	})
+}
+
+// normalizeErrorReply returns text as an error code and a message, as redis.error_reply does in Redis.
+func normalizeErrorReply(text string) string {
+	code, message, hasCode := strings.Cut(strings.TrimPrefix(text, "-"), " ")
+	if !hasCode {
+		code, message = "ERR", code
+	}
+	return code + " " + strings.Trim(message, "\r\n")
 }
 
 func (r *Runtime) newReplyTable(field, text string) *lua.LTable {
@@ -53,12 +75,23 @@ func (r *Runtime) failWithReply(reply string) {
 
 // callRedis is redis.pcall if returnsError is set, and otherwise redis.call.
 func (r *Runtime) callRedis(returnsError bool) int {
-	name, argumentCount := r.checkString(1), r.state.GetTop()-1
+	argumentCount := max(r.state.GetTop()-1, 0)
 	r.charge(redisCallSteps + argumentCount*elementSteps)
 	target := &r.redisTarget
 	*target = redisTarget{runtime: r, arguments: target.arguments[:0], returnsError: returnsError}
+	for index := 1; index <= argumentCount+1; index++ {
+		if kind := r.state.Get(index).Type(); kind != lua.LTString && kind != lua.LTNumber {
+			target.writeArgumentError(fmt.Sprintf("argument %d has type %s, expected string", index, kind))
+			return 1
+		}
+	}
+	name := r.checkString(1)
 	for index := range argumentCount {
 		argument := r.checkValue(2 + index)
+		if len(argument) > txn.MaxValueBytes {
+			target.writeArgumentError(fmt.Sprintf("argument %d has %d bytes, limit is %d", 2+index, len(argument), txn.MaxValueBytes))
+			return 1
+		}
 		r.charge(len(argument) / storedBytesPerStep)
 		target.arguments = append(target.arguments, viewBytes(argument))
 	}
@@ -75,11 +108,11 @@ func (r *Runtime) callRedis(returnsError bool) int {
 	case argumentCount < spec.MinArguments || argumentCount > spec.MaxArguments:
 		target.WriteError(rediscommand.NewArgumentCountError(name))
 	default:
-		operation, err := spec.Parse(target.arguments)
-		if err != nil {
-			r.fail("%s", txn.AsError(err).Message)
+		if operation, err := spec.Parse(target.arguments); err != nil {
+			target.writeArgumentError(txn.AsError(err).Message)
+		} else {
+			operation.Evaluate(target)
 		}
-		operation.Evaluate(target)
 	}
 	clear(target.arguments)
 	return 1
@@ -146,6 +179,23 @@ func (t *redisTarget) WriteError(err error) {
 	t.runtime.returnValue(t.runtime.newReplyTable("err", err.Error()))
 }
 
+// writeArgumentError is WriteError for a message without a code. If it ends the call, it adds the line.
+func (t *redisTarget) writeArgumentError(message string) {
+	if !t.returnsError {
+		t.runtime.fail("%s", message)
+	}
+	t.runtime.returnValue(t.runtime.newReplyTable("err", "ERR "+message))
+}
+
+// typedReplyFields has the fields that make a table a typed reply in Redis, if they have that type.
+var typedReplyFields = []struct {
+	name string
+	kind lua.LValueType
+}{
+	{"double", lua.LTNumber}, {"big_number", lua.LTString}, {"verbatim_string", lua.LTTable}, {"map", lua.LTTable},
+	{"set", lua.LTTable},
+}
+
 var lineBreakReplacer = strings.NewReplacer("\r", " ", "\n", " ")
 
 // appendReply encodes value as Redis does for the result of a script.
@@ -166,6 +216,11 @@ func (r *Runtime) appendReply(buffer []byte, value lua.LValue, isRESP3 bool, dep
 			if text, ok := value.RawGetString(field).(lua.LString); ok {
 				r.charge(len(text) / scannedBytesPerStep)
 				return append(r.appendString(append(buffer, "-+"[index]), lineBreakReplacer.Replace(string(text))), "\r\n"...)
+			}
+		}
+		for _, field := range typedReplyFields {
+			if value.RawGetString(field.name).Type() == field.kind {
+				r.fail("a reply with the field %q is not supported; return a string or an array", field.name)
 			}
 		}
 		length := 0

@@ -21,9 +21,11 @@ const (
 	MaxSteps = 100_000
 	// maxCallDepth and maxStackValues bound the Lua stack.
 	maxCallDepth   = 100
-	maxStackValues = 2048
-	maxErrorBytes  = 512
-	chunkName      = "script"
+	maxStackValues = 16384
+	// maxReturnedValues is the limit that Lua has for the arguments and the results of a library function together.
+	maxReturnedValues = 8000
+	maxErrorBytes     = 512
+	chunkName         = "script"
 )
 
 // Value is the state of a declared key.
@@ -75,6 +77,8 @@ type Result struct {
 	Writes []txn.Mutation
 	// StepCount is the work that was done, including any compilation.
 	StepCount int
+	// NeedsCompilation says that the call was interrupted because its source is not compiled yet.
+	NeedsCompilation bool
 }
 
 // Runtime runs one script at a time. The zero Runtime is ready to use. It is not safe for concurrent use.
@@ -96,6 +100,8 @@ type Runtime struct {
 	keyspace
 	jsonDecoder
 	redisTarget redisTarget
+	// objectNumbers has the tables and functions that tostring was given in this call, numbered in that order.
+	objectNumbers map[lua.LValue]int
 	// buffer is scratch memory for a function that calls no Lua code.
 	buffer []byte
 }
@@ -112,7 +118,7 @@ func (r *Runtime) Run(call Call) *Result {
 	}
 	compiled := r.loadProgram()
 	if compiled == nil {
-		r.result.Status = StatusInterrupted
+		r.result.Status, r.result.NeedsCompilation = StatusInterrupted, true
 		return &r.result
 	}
 	if compiled.err != nil {
@@ -136,8 +142,9 @@ func (r *Runtime) execute(function *lua.LFunction) {
 			r.state = nil
 		}
 	}
+	restoreStackLimit(state)
 	r.result.StepCount += r.call.StepLimit - r.remainingSteps
-	r.call = Call{}
+	r.call, r.objectNumbers = Call{}, nil
 }
 
 // runProgram is the outermost function of a call, so that the limits also cover its input and its output.

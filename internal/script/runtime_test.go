@@ -102,7 +102,7 @@ func TestFailuresNameTheCause(t *testing.T) {
 		"cjson.decode('{} x')":                             "data after its value",
 		"cjson.decode('[1,')":                              "JSON is invalid",
 		"local function f() return 1 + f() end return f()": "stack overflow",
-		"return unpack({}, 1, 5000)":                       "registry overflow",
+		"return unpack({}, 1, 8000)":                       "too many results",
 		"return ('%999d'):format(1)":                       "invalid directive",
 		"return ('a'):match('[a')":                         "unmatched '['",
 		"local v = ('x'):rep(262144) seqkv.put('new', v) seqkv.put('old', v)": "writes exceed the limit",
@@ -134,7 +134,7 @@ func TestLibraryFollowsLua(t *testing.T) {
 	for _, test := range [][2]string{
 		{`"010" + 1, tonumber("010"), 010, tonumber(" 0x1F "), tonumber("1e2"), tonumber("z", 36), -"2", "7" % -3`,
 			`[11,10,10,31,100,35,-2,-2]`},
-		{`tonumber("1_0") or 0, tonumber("inf") or 0, tonumber("") or 0, tonumber({}) or 0`, `[0,0,0,0]`},
+		{`tonumber("1_0") or 0, tonumber("in") or 0, tonumber("") or 0, tonumber({}) or 0`, `[0,0,0,0]`},
 		{`("abc"):sub(-2), ("abc"):sub(2, 9), ("abc"):sub(3, 2), ("aZ\200"):upper():byte(1, -1)`, `["bc","bc","",65,90,200]`},
 		{`string.format("%5d|%-3s|%05.1f|%x|%c|%%|%g", 42, "a", 2.25, 255, 65, 0.1)`, `["   42|a  |002.2|ff|A|%|0.1"]`},
 		{`("k=12;"):match("^(%a+)=(%d+)()")`, `["k","12",5]`},
@@ -160,7 +160,7 @@ func TestLibraryFollowsLua(t *testing.T) {
 		{`(function() local n = 0 for _, x in ipairs({1, 2}) do n = 1 and n + x end
 			while 1 and n < 9 do n = n + 2 end return n end)()`, `[9]`},
 		{`select("#", 1, nil), select(-1, 1, 2), math.max(1, "3", 2), math.floor(-1.5), tostring({}), 7 / 2`,
-			`[2,2,3,-2,"table",3.5]`},
+			`[2,2,3,-2,"table: 0x00000001",3.5]`},
 		{`cjson.encode(cjson.decode('{"a":[],"b":{},"c":[1.5,null,"\\u00e9"],"d":true}'))`,
 			`["{\"a\":[],\"b\":{},\"c\":[1.5,null,\"é\"],\"d\":true}"]`},
 	} {
@@ -211,6 +211,16 @@ var unboundedScripts = map[string]string{
 	"JSON numbers":  `while true do cjson.decode("[1.5,2.25,1234567.1234567]") end`,
 	"sort strings":  `local s, t = ("x"):rep(999), {} for i = 1, 99 do t[i] = s .. -i end while true do table.sort(t) end`,
 	"redis.call":    `while true do redis.pcall("nothing") redis.call("mget", unpack(KEYS)) end`,
+	"logarithms":    `local x = 1.5 while true do local _ = math.log(x), math.exp(x), x ^ x end`,
+	"angles":        `while true do local _ = math.tan(7), math.acos(0.3) end`,
+	"large angles":  `while true do local _ = math.sin(1e308) end`,
+	"prices":        `while true do string.format("%.2f%.99g%.30e", 0.1, 1e-5, 1e15 / 7) end`,
+	"tiny floats":   `while true do string.format("%.99g", 5e-324) end`,
+	"exponents":     `while true do local _ = "9007199254740993e0" + "4.9e-324" + "1.00000000000000011102230246251565e-30" end`,
+	"long numerals": `local s = "0." .. ("0"):rep(300) .. ("7"):rep(999) while true do tonumber(s) tonumber(s, 36) end`,
+	"identities":    `local t = {} for i = 1, 1e9 do t[i] = tostring({}) end`,
+	"arg tables":    `local function f(...) return arg end while true do f(unpack({}, 1, 7000)) end`,
+	"shifts":        `table.insert({}, -2e9, 1)`,
 	"keys":          `while true do seqkv.add("new", 1) end`,
 }
 
@@ -311,7 +321,9 @@ func BenchmarkCompile(b *testing.B) {
 		"conjunction": fill("local a return ", "a or ", "a"), "branches": fill("local a if a then ", "elseif a then ", "end"),
 		"concatenation": fill("local a return ", "a..", "a"), "functions": fill("local a ", "a=function()end ", ""),
 		"blocks": strings.Repeat("do ", 2000) + strings.Repeat("end ", 2000), "calls": fill("local a a", "()", ""),
-		"labels":     fill("", "goto a ", "::a::"),
+		"subnormals": fill("return {", "5e-324,", "}"), "powers": fill("return {", "3^.3^.3^.3^.3,", "}"),
+		"upvalues": fill("local "+repeatFormat("a%d,", 59)+"a ",
+			"a="+strings.Repeat("function()return ", 60)+repeatFormat("a%d,", 59)+"a "+strings.Repeat("end ", 60), ""),
 		"remainders": fill("local a ", "a="+strings.Repeat("1e308%3e-300+", 60)+strings.Repeat("a+", 100)+"a ", ""),
 	} {
 		b.Run(name, func(b *testing.B) {

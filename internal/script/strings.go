@@ -1,7 +1,7 @@
 package script
 
 import (
-	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +18,7 @@ func (r *Runtime) listStringFunctions() map[string]lua.LGFunction {
 		"byte": func(*lua.LState) int {
 			first := r.checkOptionalInteger(2, 1)
 			text := getSubstring(r.checkString(1), first, r.checkOptionalInteger(3, first))
+			r.checkReturnCount(len(text))
 			r.charge(2 * len(text))
 			for _, character := range viewBytes(text) {
 				r.returnNumber(float64(character))
@@ -110,11 +111,15 @@ func cutDirective(format string) string {
 	return format[:length]
 }
 
-// directiveSteps is the cost of a directive of string.format. One for a float can need arbitrary precision.
-const (
-	directiveSteps      = 60
-	floatDirectiveSteps = 2000
-)
+// directiveSteps is the cost of a directive of string.format.
+const directiveSteps = 60
+
+// getFloatSteps returns the cost of formatting number. That can need arbitrary precision, which takes quadratic time in
+// the exponent.
+func getFloatSteps(number float64) int {
+	_, exponent := math.Frexp(number)
+	return conversionSteps + max(exponent, -exponent) + exponent*exponent/1000
+}
 
 func (r *Runtime) formatString(*lua.LState) int {
 	format, argumentIndex := r.checkString(1), 1
@@ -141,59 +146,122 @@ func (r *Runtime) formatString(*lua.LState) int {
 	}
 }
 
+// directiveOptions is the part of a directive between '%' and the verb. precision is -1 if there is none.
+type directiveOptions struct {
+	flags            string
+	width, precision int
+}
+
+func parseDirectiveOptions(text string) directiveOptions {
+	sizes := strings.TrimLeft(text, "-+ #0")
+	widthText, precisionText, hasPrecision := strings.Cut(sizes, ".")
+	options := directiveOptions{flags: text[:len(text)-len(sizes)], precision: -1}
+	if options.width, _ = strconv.Atoi("0" + widthText); hasPrecision {
+		options.precision, _ = strconv.Atoi("0" + precisionText)
+	}
+	return options
+}
+
+func (o directiveOptions) hasFlag(flag byte) bool { return strings.IndexByte(o.flags, flag) >= 0 }
+
+func (o directiveOptions) getSign(isNegative bool) string {
+	switch {
+	case isNegative:
+		return "-"
+	case o.hasFlag('+'):
+		return "+"
+	case o.hasFlag(' '):
+		return " "
+	}
+	return ""
+}
+
+// appendDirective follows printf of C. Package fmt has other rules for the flags, and counts runes instead of bytes.
 func (r *Runtime) appendDirective(directive string, argumentIndex int) {
-	options, verb := directive[:len(directive)-1], directive[len(directive)-1]
-	var argument any
+	options, verb := parseDirectiveOptions(directive[1:len(directive)-1]), directive[len(directive)-1]
+	var prefix, text string
+	allowsZeroPadding := false
 	switch verb {
 	case 's':
-		text := r.formatValue(r.state.Get(argumentIndex))
+		if text = r.checkString(argumentIndex); options.precision >= 0 {
+			text = text[:min(len(text), options.precision)]
+		}
 		r.charge(len(text) / scannedBytesPerStep)
-		r.appendPadded(options, text)
-		return
 	case 'c':
-		options, _, _ = strings.Cut(options, ".")
-		r.appendPadded(options, string([]byte{byte(r.checkInteger(argumentIndex))}))
-		return
+		text = string([]byte{byte(r.checkInteger(argumentIndex))})
 	case 'd', 'i', 'u', 'o', 'x', 'X':
 		number := r.checkNumber(argumentIndex)
 		r.checkExact(lua.LNumber(number))
-		if argument = uint64(int64(number)); verb == 'd' || verb == 'i' {
-			argument = int64(number)
-		} else {
-			options = signRemover.Replace(options)
-		}
-		if verb == 'i' || verb == 'u' {
-			verb = 'd'
-		}
+		prefix, text = options.formatInteger(int64(number), verb)
+		allowsZeroPadding = options.precision < 0
 	default:
-		r.charge(floatDirectiveSteps)
 		number := r.checkNumber(argumentIndex)
-		if text, ok := formatNonFinite(number); ok {
-			options, _, _ = strings.Cut(options, ".")
-			r.appendPadded(options, text)
-			return
-		}
-		if argument = number; !strings.Contains(options, ".") {
-			options += ".6"
+		r.charge(getFloatSteps(number))
+		prefix = options.getSign(math.Signbit(number) && !math.IsNaN(number))
+		var isNonFinite bool
+		if text, isNonFinite = formatNonFinite(math.Abs(number)); !isNonFinite {
+			text, allowsZeroPadding = options.formatFloat(math.Abs(number), verb|0x20), true
 		}
 	}
-	r.buffer = fmt.Appendf(r.buffer, options+string(rune(verb)), argument)
+	if verb == 'X' || verb == 'E' || verb == 'G' {
+		prefix, text = strings.ToUpper(prefix), strings.ToUpper(text)
+	}
+	switch count := max(options.width-len(prefix)-len(text), 0); {
+	case options.hasFlag('-'):
+		text += strings.Repeat(" ", count)
+	case options.hasFlag('0') && allowsZeroPadding:
+		prefix += strings.Repeat("0", count)
+	default:
+		prefix = strings.Repeat(" ", count) + prefix
+	}
+	r.buffer = append(append(r.buffer, prefix...), text...)
 }
 
-// signRemover deletes the flags that have no effect on an unsigned directive.
-var signRemover = strings.NewReplacer("+", "", " ", "")
+func (o directiveOptions) formatInteger(integer int64, verb byte) (prefix, digits string) {
+	base := 10
+	switch verb {
+	case 'd', 'i':
+		prefix, integer = o.getSign(integer < 0), max(integer, -integer)
+	case 'o':
+		base = 8
+	case 'x', 'X':
+		if base = 16; o.hasFlag('#') && integer != 0 {
+			prefix = "0x"
+		}
+	}
+	if integer != 0 || o.precision != 0 {
+		digits = strconv.FormatUint(uint64(integer), base)
+	}
+	digits = strings.Repeat("0", max(o.precision-len(digits), 0)) + digits
+	if verb == 'o' && o.hasFlag('#') && !strings.HasPrefix(digits, "0") {
+		digits = "0" + digits
+	}
+	return prefix, digits
+}
 
-// appendPadded appends text with the width and the precision in options. These count bytes, while fmt counts runes.
-func (r *Runtime) appendPadded(options, text string) {
-	widthText, precisionText, hasPrecision := strings.Cut(strings.TrimLeft(options, "%-+ #0"), ".")
-	if hasPrecision {
-		precision, _ := strconv.Atoi("0" + precisionText)
-		text = text[:min(len(text), precision)]
+// formatFloat formats a finite number without a sign. verb is 'e', 'f' or 'g'.
+func (o directiveOptions) formatFloat(number float64, verb byte) string {
+	precision, trimsZeros := o.precision, verb == 'g' && !o.hasFlag('#')
+	if precision < 0 {
+		precision = 6
 	}
-	width, _ := strconv.Atoi("0" + widthText)
-	padding := strings.Repeat(" ", max(width-len(text), 0))
-	if strings.Contains(options, "-") {
-		text, padding = padding, text
+	if verb == 'g' {
+		verb, precision = 'e', max(precision-1, 0)
+		_, exponentText, _ := strings.Cut(strconv.FormatFloat(number, verb, precision, 64), "e")
+		if exponent, _ := strconv.Atoi(exponentText); exponent >= -4 && exponent <= precision {
+			verb, precision = 'f', precision-exponent
+		} else if exponent == precision+1 && number < math.Pow10(exponent) {
+			// If only the rounding has reached this exponent, glibc omits the zeros even with the flag '#'.
+			precision = 0
+		}
 	}
-	r.buffer = append(append(r.buffer, padding...), text...)
+	text := strconv.FormatFloat(number, verb, precision, 64)
+	mantissa, _, _ := strings.Cut(text, "e")
+	exponentText := text[len(mantissa):]
+	if precision == 0 && o.hasFlag('#') {
+		mantissa += "."
+	} else if precision > 0 && trimsZeros {
+		mantissa = strings.TrimSuffix(strings.TrimRight(mantissa, "0"), ".")
+	}
+	return mantissa + exponentText
 }

@@ -2,7 +2,6 @@ package script
 
 import (
 	"slices"
-	"sort"
 
 	lua "github.com/yuin/gopher-lua"
 )
@@ -57,8 +56,9 @@ func (r *Runtime) advancePairs(state *lua.LState) int {
 
 func (r *Runtime) unpackTable(state *lua.LState) int {
 	table := r.checkTable(1)
-	first, last := r.checkOptionalInteger(2, 1), r.checkOptionalInteger(3, r.getLength(table))
+	first, last := r.checkOptionalIndex(2, 1), r.checkOptionalIndex(3, r.getLength(table))
 	count := max(last-first+1, 0)
+	r.checkReturnCount(count)
 	r.charge(count)
 	for index := range count {
 		state.Push(table.RawGet(lua.LNumber(first + index)))
@@ -71,10 +71,10 @@ func (r *Runtime) concatenateTable(state *lua.LState) int {
 	if state.Get(2) != lua.LNil {
 		separator = r.checkString(2)
 	}
-	first, last := r.checkOptionalInteger(3, 1), r.checkOptionalInteger(4, r.getLength(table))
+	first, last := r.checkOptionalIndex(3, 1), r.checkOptionalIndex(4, r.getLength(table))
 	r.buffer = r.buffer[:0]
 	for index := first; index <= last; index++ {
-		text, ok := r.convertToString(table.RawGetInt(index))
+		text, ok := r.convertToString(table.RawGet(lua.LNumber(index)))
 		if !ok {
 			r.fail("element %d for table.concat is not a string or a number", index)
 		}
@@ -97,12 +97,16 @@ func (r *Runtime) insertElement(state *lua.LState) int {
 	length := r.getLength(table)
 	index := length + 1
 	if state.GetTop() == 3 {
-		index = r.checkInteger(2)
+		index = r.checkOptionalIndex(2, r.checkInteger(2))
 	} else if state.GetTop() != 2 {
 		r.fail("table.insert has %d arguments, expected 2 or 3", state.GetTop())
 	}
 	if index < 1 || index > length+1 {
-		r.fail("index for table.insert is %d, expected 1 to %d", index, length+1)
+		for target := length + 1; target > index; target-- {
+			r.setElement(table, lua.LNumber(target), table.RawGet(lua.LNumber(target-1)))
+		}
+		r.setElement(table, lua.LNumber(index), state.Get(-1))
+		return 0
 	}
 	r.prepareAssignment(table, lua.LNumber(length+1))
 	r.charge((length + 1 - index) / valuesPerStep)
@@ -127,25 +131,100 @@ func (r *Runtime) removeElement(*lua.LState) int {
 }
 
 func (r *Runtime) sortTable(state *lua.LState) int {
-	table, comparator := r.checkTable(1), state.Get(2)
-	r.checkWritable(table)
-	r.charge(r.getLength(table))
-	// The comparator may modify the table.
-	elements := slices.Clone(*getArray(table))
-	sort.Slice(elements, func(i, j int) bool {
-		if comparator == lua.LNil {
-			r.charge(3 + getStringLength(elements[i])/scannedBytesPerStep)
-			return state.LessThan(elements[i], elements[j])
-		}
-		r.charge(functionSteps + getCallSteps(comparator))
-		state.Push(comparator)
-		state.Push(elements[i])
-		state.Push(elements[j])
-		state.Call(2, 1)
-		isLess := lua.LVAsBool(state.Get(-1))
-		state.Pop(1)
-		return isLess
-	})
-	*getArray(table) = elements
+	s := sorter{runtime: r, table: r.checkTable(1), comparator: state.Get(2)}
+	if s.comparator != lua.LNil && s.comparator.Type() != lua.LTFunction {
+		r.failArgument(2, "function")
+	}
+	r.checkWritable(s.table)
+	s.sortRange(1, r.getLength(s.table))
 	return 0
+}
+
+// sorter makes the comparisons that the quicksort of Lua 5.1 makes, so equal elements get the same order. The comparator
+// may read and modify the table.
+type sorter struct {
+	runtime    *Runtime
+	table      *lua.LTable
+	comparator lua.LValue
+}
+
+func (s *sorter) isLess(x, y lua.LValue) bool {
+	r, state := s.runtime, s.runtime.state
+	if s.comparator == lua.LNil {
+		r.charge(3 + getStringLength(x)/scannedBytesPerStep)
+		return state.LessThan(x, y)
+	}
+	r.charge(functionSteps + getCallSteps(s.comparator))
+	state.Push(s.comparator)
+	state.Push(x)
+	state.Push(y)
+	state.Call(2, 1)
+	isLess := lua.LVAsBool(state.Get(-1))
+	state.Pop(1)
+	return isLess
+}
+
+func (s *sorter) swapElements(i, j int) {
+	// The comparator may have shortened the table.
+	s.runtime.charge(max(max(i, j)-len(*getArray(s.table)), 0) * elementSteps)
+	first, second := s.table.RawGetInt(i), s.table.RawGetInt(j)
+	s.table.RawSetInt(i, second)
+	s.table.RawSetInt(j, first)
+}
+
+// orderElements swaps the elements i and j if j is less than i, and reports whether it did.
+func (s *sorter) orderElements(i, j int) bool {
+	isLess := s.isLess(s.table.RawGetInt(j), s.table.RawGetInt(i))
+	if isLess {
+		s.swapElements(i, j)
+	}
+	return isLess
+}
+
+func (s *sorter) sortRange(first, last int) {
+	for first < last {
+		if s.orderElements(first, last); last-first == 1 {
+			return
+		}
+		middle := (first + last) / 2
+		if !s.orderElements(first, middle) {
+			s.orderElements(middle, last)
+		}
+		if last-first == 2 {
+			return
+		}
+		// The recursion takes the shorter part, which bounds its depth.
+		if middle = s.partitionRange(first, middle, last); middle-first < last-middle {
+			s.sortRange(first, middle-1)
+			first = middle + 1
+		} else {
+			s.sortRange(middle+1, last)
+			last = middle - 1
+		}
+	}
+}
+
+// partitionRange moves the element middle to its final index, which it returns. The elements first, middle and last are
+// in order.
+func (s *sorter) partitionRange(first, middle, last int) int {
+	pivot := s.table.RawGetInt(middle)
+	s.swapElements(middle, last-1)
+	for low, high := first, last-1; ; s.swapElements(low, high) {
+		for low++; s.isLess(s.table.RawGetInt(low), pivot); low++ {
+			s.checkScanIndex(low, first, last)
+		}
+		for high--; s.isLess(pivot, s.table.RawGetInt(high)); high-- {
+			s.checkScanIndex(high, first, last)
+		}
+		if high < low {
+			s.swapElements(last-1, low)
+			return low
+		}
+	}
+}
+
+func (s *sorter) checkScanIndex(index, first, last int) {
+	if index < first || index > last {
+		s.runtime.fail("invalid order function for table.sort")
+	}
 }

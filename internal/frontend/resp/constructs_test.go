@@ -38,11 +38,7 @@ func TestConstructsEqualValkey(t *testing.T) {
 		for _, ending := range []string{"", "7", "x = {}", "x = f(), y = -#ARGV", "f()", "x = {}, f()", "unpack({})"} {
 			body := "local function f() return 8, 9 end local t = {" + elements.String() + ending + `}
 				function t:get() return self.z end t.z = 0.5 return table.concat(t, ","), type(t.x), t:get() + 0.25`
-			if count%50 == 0 && ending != "" && ending != "7" {
-				require.Contains(t, pair.seqkv.callArguments("EVAL", body, "0"), fmt.Sprintf("cannot follow exactly %d elements", count))
-			} else {
-				pair.compareValues(t, body)
-			}
+			pair.compareValues(t, body)
 		}
 	}
 }

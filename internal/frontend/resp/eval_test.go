@@ -34,6 +34,8 @@ func TestScriptRepliesEqualValkey(t *testing.T) {
 		for _, source := range []string{
 			"return", "return false", "return true", "return -3.9", "return 'a\\r\\n'", "return 1, 2",
 			"return {1, 'a', {false, true}, nil, 5}", "return {x = 1}", "return {ok = 'fine'}", "return {err = 'BUSY now'}",
+			"return redis.error_reply('-LOCKED by a trade')", "return redis.error_reply('word')",
+			"return {redis.pcall('set', 'a', false).err ~= nil, redis.pcall().err ~= nil, redis.pcall({}).err ~= nil}",
 			"return redis.status_reply('a')", "return redis.error_reply('ERR b')", "return {KEYS[2], #KEYS, #ARGV} -- end",
 			"return cjson.decode(cjson.encode({a = {1, 'é'}})).a", "return #redis.call('time')",
 			"redis.call('SET', 'a', 1, 'EX', 1000, 'NX') redis.call('pexpire', 'a', 1e7) return redis.call('ttl', 'a')",
@@ -96,7 +98,7 @@ func (g programGenerator) expand(template string, depth int) string {
 	return text.String()
 }
 
-// Valkey embeds the reference interpreter. This finds the statements that the compiler of gopher-lua gets wrong.
+// Valkey embeds the reference interpreter. This finds the statements that the compiler gets wrong.
 func TestProgramsEqualValkey(t *testing.T) {
 	pair := clientPair{startValkey(t)(t), connect(t, seqkvtest.StartCluster(t).RESPEndpoint)}
 	g := programGenerator{commandGenerator{Rand: rand.New(rand.NewPCG(1, 0))}}
