@@ -65,7 +65,7 @@ func (b *Batch) addScriptOperands(it *item) {
 // runScript runs the script of it, if it has one, and returns its writes. Unless canCommit, it has set r.outcome.
 func (r *Resolver) runScript(b *Batch, it *item) (writes []txn.Mutation, canCommit bool) {
 	if r.overwritesAwaitedKey(it) {
-		r.deferScript(b, it, false)
+		r.deferScript(b, it, nil)
 		return nil, false
 	}
 	s := it.transaction.Script
@@ -73,12 +73,12 @@ func (r *Resolver) runScript(b *Batch, it *item) (writes []txn.Mutation, canComm
 		return nil, true
 	}
 	if b.scriptBytes >= maxBatchScriptBytes {
-		r.deferScript(b, it, false)
+		r.deferScript(b, it, nil)
 		return nil, false
 	}
 	if !r.loadScriptValues(b, it) {
 		r.awaitKeys(b, it)
-		r.deferScript(b, it, false)
+		r.deferScript(b, it, nil)
 		return nil, false
 	}
 	r.releaseAwaitedKeys(b, it)
@@ -93,7 +93,7 @@ func (r *Resolver) runScript(b *Batch, it *item) (writes []txn.Mutation, canComm
 		if result.StepCount > script.MaxSteps {
 			r.share.compilingID = it.transaction.ID
 		}
-		r.deferScript(b, it, true)
+		r.deferScript(b, it, result)
 		return nil, false
 	}
 	r.scriptOutcome = txn.ScriptOutcome{Keys: s.Keys, Result: result.Output}
@@ -122,16 +122,16 @@ func (r *Resolver) commitScript(b *Batch, it *item, writes []txn.Mutation) {
 // because another copy of the entry could otherwise commit.
 var overloadOutcome = txn.ScriptOutcome{Result: []byte("costly scripts have used their share of the sequencer")}
 
-// deferScript asks for a resend of it, after a wait if needsShare is set. It aborts it instead if the queue is full or
-// txn.MaxQueueWait has passed since its first enqueue.
-func (r *Resolver) deferScript(b *Batch, it *item, needsShare bool) {
+// deferScript asks for a resend of it, after a wait for the share if there is an interrupted execution. It aborts it
+// instead if the queue refuses it or txn.MaxQueueWait has passed since its first enqueue.
+func (r *Resolver) deferScript(b *Batch, it *item, interrupted *script.Result) {
 	r.outcome.Status = txn.StatusDeferred
 	switch {
 	case isOverdue(r.rememberFirstEnqueue(it), r.clusterTime):
 		r.outcome.Status = txn.StatusAborted
-	case needsShare && !r.share.addWaiting(it):
+	case interrupted != nil && !r.share.addWaiting(it, interrupted.NeedsCompilation, r.now):
 		r.outcome.Status, r.outcome.Script = txn.StatusAborted, &overloadOutcome
-	case !needsShare:
+	case interrupted == nil:
 		b.Verdicts = append(b.Verdicts,
 			store.Verdict{Origin: it.entry.Origin(), Record: txn.NewDeferredRecord(it.transaction.ID)})
 	}

@@ -2,12 +2,14 @@ package resolver_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/script"
 	"github.com/seqkv/seqkv/internal/sequencer/resolver"
@@ -28,6 +30,8 @@ type scriptDriver struct {
 	resends  []txn.Entry
 	// readCount is the number of keys that were read, and stepCount the work of all scripts.
 	readCount, stepCount int
+	// suppliedBytes is the size of the values in all results of reads.
+	suppliedBytes int
 }
 
 func newScriptDriver(t testing.TB) *scriptDriver {
@@ -68,6 +72,7 @@ func (d *scriptDriver) read(request *pb.ReadRequest) *pb.ReadResult {
 	if len(result.Values) > store.GetByteLimit(request, txn.MaxReadBytes) {
 		return store.NewFailedResult(store.ErrReadTooLarge)
 	}
+	d.suppliedBytes += len(result.Values)
 	return result
 }
 
@@ -227,6 +232,94 @@ func TestCostlyScriptsWithinTheShareAllCommit(t *testing.T) {
 	}
 }
 
+// runUntilDecided runs batches for up to timeout, until each of entries has an outcome.
+func (d *scriptDriver) runUntilDecided(entries []txn.Entry, timeout time.Duration) {
+	d.t.Helper()
+	for deadline := d.now + timeout; len(entries) > 0; {
+		if d.outcomes[entries[0].ID()] != nil {
+			entries = entries[1:]
+			continue
+		}
+		require.Less(d.t, d.now, deadline, "up to %d entries have no outcome after %v", len(entries), timeout)
+		d.runBatch()
+	}
+}
+
+// Together the scripts need a fifth of the shared steps of one second.
+func TestBurstOfScriptsWithinTheShareIsNotRefused(t *testing.T) {
+	d := newScriptDriver(t)
+	var entries []txn.Entry
+	for range 1000 {
+		entries = append(entries, d.encodeScript(`for _ = 1, 4400 do end return 1`))
+	}
+	d.runBatch(entries...)
+	d.runUntilDecided(entries, 500*time.Millisecond)
+	for _, entry := range entries {
+		d.requireResult(entry, "1")
+	}
+}
+
+// A new sequencer has compiled no source. It gets the backlog of the failover at once, and then a steady rate.
+func TestCallsOfUncompiledSourcesWaitOnlyForTheCompilation(t *testing.T) {
+	const sourceCount = 8
+	for _, size := range []int{4096, txn.MaxScriptSourceBytes - 10} {
+		d := newScriptDriver(t)
+		var entries []txn.Entry
+		for _, count := range append([]int{1000}, slices.Repeat([]int{2}, 100)...) {
+			for range count {
+				entries = append(entries, d.encodeScript(fmt.Sprintf("return %*d", size, len(entries)%sourceCount)))
+			}
+			d.runBatch(entries[len(entries)-count:]...)
+		}
+		d.runUntilDecided(entries, 500*time.Millisecond)
+		for index, entry := range entries {
+			d.requireResult(entry, fmt.Sprint(index%sourceCount))
+		}
+	}
+}
+
+// The queue admits the endless scripts while it expects only the steps of the earlier ones.
+func TestUnderestimatedWaitForTheShareEndsAsOverload(t *testing.T) {
+	const endlessSource = `while KEYS[1] do end`
+	d := newScriptDriver(t)
+	d.runBatch(d.encodeScript(endlessSource))
+	var entries []txn.Entry
+	for range 100 {
+		entries = append(entries, d.encodeScript(`for _ = 1, 3500 do end`))
+	}
+	for range 500 {
+		entries = append(entries, d.encodeScript(endlessSource, "key"))
+	}
+	d.runBatch(entries...)
+	d.runUntilDecided(entries, 2500*time.Millisecond)
+	for _, entry := range entries {
+		require.NotNil(t, d.outcomes[entry.ID()].Script, "an abort must name the overload")
+	}
+}
+
+// The serial stage hashes and copies every value that it reads for a script, which takes about 1 ms per MiB.
+func TestKnownIssueScriptsOnLargeValuesDelayOtherTransactions(t *testing.T) {
+	const batchCount, maxBytesPerBatch = 3, 1 << 20
+	d := newScriptDriver(t)
+	d.runBatch(d.encodePut("first", "version"))
+	for batch := range batchCount {
+		var keys []string
+		for index := range 32 {
+			keys = append(keys, fmt.Sprint(batch, "/", index))
+			d.rows[keys[index]] = store.Write{Value: fmt.Appendf(nil, "%*s", txn.MaxValueBytes, keys[index]), Version: 1}
+		}
+		put := d.encodePut("unrelated", "value")
+		d.runBatch(d.encodeScript(`return #seqkv.get(KEYS[1])`, keys...), put)
+		require.Equal(t, txn.StatusCommitted, d.outcomes[put.ID()].Status)
+	}
+	var symptom error
+	if d.suppliedBytes > batchCount*maxBytesPerBatch {
+		symptom = fmt.Errorf("the serial stage processed %d MiB of values in %d batches, one per millisecond, for %d steps",
+			d.suppliedBytes>>20, batchCount, d.stepCount)
+	}
+	knownissue.ExpectFailure(t, "large-script-values", symptom)
+}
+
 // Each millisecond has a source that no other call has, as from a client that formats its arguments into the text.
 func TestNewSourcesDelayNoOtherScripts(t *testing.T) {
 	const frequentSource = `return seqkv.get_version(KEYS[1])`
@@ -261,14 +354,14 @@ func TestLongSourceIsCompiledOutsideTheSerialStage(t *testing.T) {
 	first, second := d.encodeScript(source), d.encodeScript(source)
 	d.runBatch(first, second)
 	// The bucket must regain the cost of the compilation before the serial stage takes its result.
-	for range 300 {
+	for range 25 {
 		put := d.encodePut("key", "value")
 		d.runBatch(put)
 		require.Equal(t, txn.StatusCommitted, d.outcomes[put.ID()].Status)
 	}
 	require.Nil(t, d.outcomes[first.ID()])
 	stepCount := d.stepCount
-	for range 200 {
+	for range 20 {
 		d.runBatch()
 	}
 	d.requireResult(first, "2700")

@@ -22,8 +22,11 @@ const (
 	maxSharedSteps = script.MaxSteps / 2
 	fillDuration   = maxSharedSteps * sharedStepInterval
 	// maxWaitingScripts and maxScriptWait limit the queue. Beyond either, a new script is aborted.
-	maxWaitingScripts = 256
+	// Resends may fill it to twice maxWaitingScripts, which a standby must remember.
+	maxWaitingScripts = maxWaitingEntries / 2
 	maxScriptWait     = time.Second
+	// scriptWaitTimeout ends a wait that has turned out longer than its estimate.
+	scriptWaitTimeout = 2 * maxScriptWait
 )
 
 // waitingScript is an interrupted entry.
@@ -32,10 +35,25 @@ type waitingScript struct {
 	origin uint64
 }
 
+// waitingGroup is the scripts that need the bucket once together: one script, or all calls of a source that is not
+// compiled yet.
+type waitingGroup struct {
+	scripts []waitingScript
+	// sourceHash is the hashKey of that source, or 0.
+	sourceHash uint64
+	// deadline is the monotonic time at which scriptWaitTimeout has passed.
+	deadline time.Duration
+}
+
 type scriptShare struct {
 	// emptyTime is the monotonic time at which the bucket was or will be at zero.
 	emptyTime time.Duration
-	waiting   []waitingScript
+	waiting   []*waitingGroup
+	// groupsBySource has the groups of waiting that have a sourceHash, and waitingScripts the scripts of all.
+	groupsBySource map[uint64]*waitingGroup
+	waitingScripts map[waitingScript]bool
+	// timedOutScripts were released at their deadline, and are refused if their resend is interrupted too.
+	timedOutScripts map[waitingScript]bool
 	// releaseTime is the monotonic time by which the bucket has gained the expected steps of the released scripts.
 	releaseTime time.Duration
 	// meanSteps is a moving average of the steps that a script takes from the bucket.
@@ -60,19 +78,36 @@ func (s *scriptShare) charge(now time.Duration, stepCount int) {
 }
 
 // addWaiting reports whether the queue has taken it. A resend has waited before, so it goes first.
-func (s *scriptShare) addWaiting(it *item) bool {
-	waiting, index := waitingScript{id: it.transaction.ID, origin: it.entry.Origin()}, 0
-	if slices.Contains(s.waiting, waiting) {
+func (s *scriptShare) addWaiting(it *item, needsCompilation bool, now time.Duration) bool {
+	waiting, index, maxCount := waitingScript{id: it.transaction.ID, origin: it.entry.Origin()}, 0, 2*maxWaitingScripts
+	if s.waitingScripts[waiting] {
 		return true
 	}
 	if it.isNew {
-		index = len(s.waiting)
+		index, maxCount = len(s.waiting), maxWaitingScripts
 	}
-	if index >= maxWaitingScripts || len(s.waiting) >= 2*maxWaitingScripts ||
-		time.Duration(index*s.meanSteps)*sharedStepInterval > maxScriptWait {
+	if len(s.waitingScripts) >= maxCount || s.timedOutScripts[waiting] {
+		delete(s.timedOutScripts, waiting)
 		return false
 	}
-	s.waiting = slices.Insert(s.waiting, index, waiting)
+	if s.waitingScripts == nil {
+		s.waitingScripts, s.groupsBySource = map[waitingScript]bool{}, map[uint64]*waitingGroup{}
+	}
+	var sourceHash uint64
+	if needsCompilation {
+		sourceHash = hashKey([]byte(it.transaction.Script.Source))
+	}
+	group := s.groupsBySource[sourceHash]
+	if group == nil {
+		if time.Duration(index*s.meanSteps)*sharedStepInterval > maxScriptWait {
+			return false
+		}
+		group = &waitingGroup{sourceHash: sourceHash, deadline: now + scriptWaitTimeout}
+		if s.waiting = slices.Insert(s.waiting, index, group); sourceHash != 0 {
+			s.groupsBySource[sourceHash] = group
+		}
+	}
+	group.scripts, s.waitingScripts[waiting] = append(group.scripts, waiting), true
 	return true
 }
 
@@ -81,15 +116,18 @@ func (s *scriptShare) getDeadline() time.Duration {
 	if len(s.waiting) == 0 {
 		return reservation.NoDeadline
 	}
-	return max(s.releaseTime, s.emptyTime)
+	return min(max(s.releaseTime, s.emptyTime), s.waiting[0].deadline)
 }
 
 // appendResendRequests releases the scripts that are due at now.
 func (s *scriptShare) appendResendRequests(verdicts []store.Verdict, now time.Duration) []store.Verdict {
 	for len(s.waiting) > 0 && s.getDeadline() <= now {
-		if s.waiting[0].id == s.compilingID {
+		switch first := s.waiting[0]; {
+		case max(s.releaseTime, s.emptyTime) > now:
+			s.rememberTimeouts(first.scripts)
+		case first.scripts[0].id == s.compilingID:
 			s.compilingID = txn.ID{}
-		} else {
+		default:
 			s.releaseTime = max(s.releaseTime, now-fillDuration) + time.Duration(s.meanSteps)*sharedStepInterval
 		}
 		verdicts = s.releaseFirst(verdicts)
@@ -97,8 +135,23 @@ func (s *scriptShare) appendResendRequests(verdicts []store.Verdict, now time.Du
 	return verdicts
 }
 
+func (s *scriptShare) rememberTimeouts(scripts []waitingScript) {
+	// A script whose resend has run stays in the map.
+	if s.timedOutScripts == nil || len(s.timedOutScripts) >= 2*maxWaitingScripts {
+		s.timedOutScripts = map[waitingScript]bool{}
+	}
+	for _, waiting := range scripts {
+		s.timedOutScripts[waiting] = true
+	}
+}
+
 func (s *scriptShare) releaseFirst(verdicts []store.Verdict) []store.Verdict {
 	first := s.waiting[0]
-	s.waiting = s.waiting[1:]
-	return append(verdicts, store.Verdict{Origin: first.origin, Record: txn.NewDeferredRecord(first.id)})
+	s.waiting[0], s.waiting = nil, s.waiting[1:]
+	delete(s.groupsBySource, first.sourceHash)
+	for _, waiting := range first.scripts {
+		delete(s.waitingScripts, waiting)
+		verdicts = append(verdicts, store.Verdict{Origin: waiting.origin, Record: txn.NewDeferredRecord(waiting.id)})
+	}
+	return verdicts
 }
