@@ -92,6 +92,19 @@ class MisuseTest(unittest.TestCase):
         ):
             self.assertTrue(is_renewed.wait(60))
 
+    def test_retry_of_script_has_keys_and_arguments_from_iterators(self) -> None:
+        errors, commit = [seqkv.Error("ABORTED", "injected by the test")], seqkv.Transaction._commit
+
+        def abort_once(tx: seqkv.Transaction) -> seqkv.Outcome | seqkv.Error:
+            return errors.pop() if errors else commit(tx)
+
+        source = "return table.concat(KEYS) .. table.concat(ARGV)"
+        with mock.patch.object(seqkv.Transaction, "_commit", abort_once):
+            outcome = self.client.run_script(source, (key for key in "ab"), map(str, range(2)))
+        self.assertEqual(([], b"ab01"), (errors, outcome.script_result))
+        self.assertRaises(TypeError, self.client.run_script, source, "key")
+        self.assertRaises(TypeError, self.client.run_script, source, [], b"argument")
+
     def test_slow_lookup_does_not_block_failover(self) -> None:
         getaddrinfo = socket.getaddrinfo
 

@@ -5,7 +5,8 @@ import ssl
 import threading
 import time
 import uuid
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import TypeVar
 
 from ._connection import Argument
 from ._consumer import ConsumerFunction, run_member
@@ -19,6 +20,15 @@ from ._watch import Event, start_watch
 
 # These are retried at once, because the sequencer orders the retries of conflicting transactions.
 RETRY_REASONS = ("CONFLICT", "ABORTED", "SNAPSHOT_EXPIRED")
+
+Element = TypeVar("Element")
+
+
+def copy_iterable(elements: Iterable[Element], parameter: str) -> list[Element]:
+    """Refuses a string, whose characters would become the elements."""
+    if isinstance(elements, str | bytes):
+        raise TypeError(f"{parameter} is {elements!r}, expected a collection")
+    return list(elements)
 
 
 class Client:
@@ -38,7 +48,7 @@ class Client:
         `tls` turns TLS on: `ssl.create_default_context(cafile="ca.crt")`. `insecure` allows sending `token`
         beyond loopback without it. `background` makes all requests yield to those without it, as a job should.
         """
-        addresses = endpoints.split(",") if isinstance(endpoints, str) else endpoints
+        addresses = endpoints.split(",") if isinstance(endpoints, str) else list(endpoints)
         floor = VersionFloor()
         self._create_nodes: Callable[[], NodeSet] = lambda: NodeSet(
             [Node(address, token, tls, insecure, background) for address in addresses], floor
@@ -88,16 +98,18 @@ class Client:
     def run_script(
         self,
         source: str,
-        keys: Sequence[bytes | str] = (),
-        arguments: Sequence[bytes | str | int] = (),
+        keys: Iterable[bytes | str] = (),
+        arguments: Iterable[bytes | str | int] = (),
         *,
         idempotency_key: bytes | str | None = None,
         idempotency_ttl: float | None = None,
         label: str = "",
     ) -> Outcome:
         """Is `run_transaction` for a transaction that only calls `Transaction.set_script`."""
+        # Each attempt iterates over both, and an iterator would be empty in the second.
+        copied_keys, copied_arguments = copy_iterable(keys, "keys"), copy_iterable(arguments, "arguments")
         return self.run_transaction(
-            lambda tx: tx.set_script(source, keys, arguments),
+            lambda tx: tx.set_script(source, copied_keys, copied_arguments),
             idempotency_key=idempotency_key,
             idempotency_ttl=idempotency_ttl,
             label=label,
