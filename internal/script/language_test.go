@@ -209,10 +209,12 @@ func TestOrdinaryFloatsAreCheap(t *testing.T) {
 	}
 }
 
-// count is the smallest number of arguments with which the recursion overflows the stack.
+// The recursion fills three quarters of the stack. count is the smallest number of further values that overflows it.
 func TestStackLimitIsIndependentOfEarlierCalls(t *testing.T) {
-	const source = `local function f(depth, ...) return depth == 0 or not not f(depth - 1, ...) end
-		return f(2, unpack({}, 1, ARGV[1]))`
+	source := fmt.Sprintf(`local function f(depth, ...)
+			if depth == 1 then unpack({}, 1, ARGV[1]) else f(depth - 1, ...) end
+		end
+		f(6, unpack({}, 1, %d))`, maxStackValues/8)
 	var r Runtime
 	exceedsLimit := func(count int) bool { return r.Run(newCall(source, fmt.Sprint(count))).Status == StatusFailed }
 	count := sort.Search(maxStackValues/2, exceedsLimit)
