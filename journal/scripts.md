@@ -62,6 +62,18 @@ That generator lacked whole constructs. Reading the library's compiler found mor
 
 With these constructs in the generator, 15,000 programs had no difference, nor had 500 random patterns. Two differences stay: Go's `math.Pow` is not correctly rounded, and negative zero prints as `0`. Each method found faults that the other had missed, so more may remain.
 
+### Our own compiler
+
+More did remain: an [iterator that starts with a call](bugs/script-iterator-miscompiled.md), and then `("a").b = 1`, which assigned to a field of the first local variable. The lexer also refused valid programs, and no rewriting could reach that. So the rewriting, the library's parser and its compiler are gone. `lexer.go`, `parser.go` and `codegen.go` compile in one pass for the same interpreter. They allocate registers as the reference implementation does, so the order of evaluation is equal where the manual leaves it open.
+
+| Fault of the interpreter | What the compiler does |
+|---|---|
+| `VARARG` clears all higher registers | It always writes to a new register, like a call |
+| `TAILCALL` drops the callee's last register | Each function has a spare one |
+| Arithmetic has Go's remainder and power, reads `"010"` as 8, and turns negative zero into 0 | A `NOP` precedes each arithmetic instruction, and the hook executes that in its place |
+
+Compilation now takes linear time: at most 8 ms for 16 KiB instead of 51 ms (`BenchmarkCompile`, on a busy machine). The exception is a source full of subnormal numerals, which is charged for them. The figures under [Compilation](#compilation) are from the earlier compiler.
+
 ## The batch has the writes
 
 The alternative is that every store and the standby run the script. They would need its input values, and two releases would have to agree on every detail of Lua. Instead the writes follow the entry's result in `Batch.results`, and `store.Changes.Expand` yields them, also for a store that was not sent the entry. Storage, watches, the archive and the index of recent writes needed no change. The cost is that every store receives the writes of all scripts, as it does the results of adds.

@@ -57,7 +57,7 @@ func (c *luaComparison) expandTemplate(grammar luaGrammar, template string, dept
 	})
 }
 
-// luaPrelude defines log, which records its arguments. The text of NaN, negative zero and large integers differs.
+// luaPrelude defines log, which records its arguments. tostring would show the documented differences in the text of numbers.
 const luaPrelude = `local out = {}
 local function log(...)
 	for i = 1, select("#", ...) do
@@ -173,6 +173,28 @@ func TestGeneratedProgramsEqualValkey(t *testing.T) {
 	require.Less(t, newLuaComparison(t).compareGrammar(t, languageGrammar, template, 5, 1500), 0.05)
 }
 
+// Each program has one token replaced, which makes most of them invalid.
+func TestSyntaxErrorsEqualValkey(t *testing.T) {
+	c := newLuaComparison(t)
+	tokenPattern := regexp.MustCompile(`\w+|\W`)
+	replacements := append(strings.Fields(`; , . .. ... : = == ~ ( ) [ ] { } ' " \ - -- --[[ [= # 1 1. 1e 0x a goto and not end do `+
+		`break return local function until else '\256' '\25'`), "", "", "", "\n", "\r", "\xe9")
+	validCount, count := 0, 3000**luaScale
+	for range count {
+		tokens := tokenPattern.FindAllString(c.expandTemplate(languageGrammar, "<statement>", 2), -1)
+		tokens[c.IntN(len(tokens))] = replacements[c.IntN(len(replacements))]
+		source := " " + strings.Join(tokens, "")
+		expected, err := c.valkey.callArguments("SCRIPT", "LOAD", source), script.CheckSyntax(source)
+		if expected[0] == '-' {
+			require.ErrorContains(t, err, "syntax error", "%q: %s", source, expected)
+		} else {
+			require.NoError(t, err, "%q", source)
+			validCount++
+		}
+	}
+	require.Greater(t, validCount, count/20)
+}
+
 var libraryGrammar = luaGrammar{
 	"number": {
 		"0", "1", "-1", "7", "-7", "255", "2 ^ 31", "123456789012", "0.5", "2.5", "-1.5", "0.1", "0.05", "1e-5", "99.995", "999999.5",
@@ -201,7 +223,7 @@ var libraryGrammar = luaGrammar{
 	"numeral": {`"<sign><digits><suffix>"`},
 	"digits": {
 		"", "0", "007", "1.5", ".5", "5.", ".", "1e3", "1E-2", "1e", "1e999", "1e-999", "0x1F", "0x", "0x1.8p1", "0x1p", "1_0", "0b1", "z", "inf",
-		"Infinity", "infinit", "nan", "NaN(1)", "nan(", "9007199254740993", "ffffffffffffffffff", strings.Repeat("0", 70) + "1",
+		"Infinity", "infi", "nan", "NaN(1)", "nan(", "9007199254740993", "ffffffffffffffffff", strings.Repeat("0", 70) + "1",
 	},
 	"suffix":   {"", "", "", " ", `\n`, `\0x`, "g"},
 	"base":     {"2", "8", "10", "16", "36", "1", "37"},
