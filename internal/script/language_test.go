@@ -124,6 +124,7 @@ func TestConversionsFollowLua(t *testing.T) {
 			"[true,false,false]"},
 		{`return ("%#06x %#x %+.0d %#.0e %#g %+5E %#o %05s"):format(255, 0, 0, 2, 1.5, 1 / 0, 0, "a")`,
 			"0x00ff 0 + 2.e+00 1.50000  +INF 0     a"},
+		{`local text = ("{}"):rep(250000) return {tonumber(text) or 0, text:find(text, 1, true)}`, "[0,1,500000]"},
 		{`return {("gg :)"):find(":)")}`, "[4,5]"},
 		{`return {(("aa"):find("()%1")) or 0}`, "[0]"},
 	})

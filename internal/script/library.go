@@ -180,7 +180,10 @@ func (r *Runtime) convertToNumber(value lua.LValue) (float64, bool) {
 	case lua.LNumber:
 		return float64(value), true
 	case lua.LString:
-		r.charge(conversionSteps/2 + len(value)/scannedBytesPerStep)
+		if r.charge(conversionSteps / 2); !hasNumeralPrefix(string(value)) {
+			return 0, false
+		}
+		r.charge(len(value) / scannedBytesPerStep)
 		text := trimNumeral(string(value))
 		// Only parseNumeral keeps the sign of zero.
 		if integer, err := strconv.ParseInt(text, 10, 64); err == nil && (integer != 0 || text[0] != '-') {

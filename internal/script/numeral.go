@@ -16,6 +16,11 @@ func trimNumeral(text string) string {
 	return strings.Trim(text, numberPadding)
 }
 
+// hasNumeralPrefix reports whether the first byte of text can start a numeral or its padding.
+func hasNumeralPrefix(text string) bool {
+	return text != "" && (isDecimalDigit(text[0]) || strings.IndexByte("-+.iInN"+numberPadding, text[0]) >= 0)
+}
+
 func cutSign(text string) (rest string, isNegative bool) {
 	if text != "" && (text[0] == '-' || text[0] == '+') {
 		return text[1:], text[0] == '-'

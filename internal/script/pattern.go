@@ -39,6 +39,12 @@ func (m *matcher) cutAnchor() (isAnchored bool) {
 	return isAnchored
 }
 
+// isLiteral reports whether string.find searches for the pattern as plain text, which lets it contain a ')'.
+func (m *matcher) isLiteral() bool {
+	m.runtime.charge(len(m.pattern) / scannedBytesPerStep)
+	return !strings.ContainsAny(m.pattern, "^$*+?.([%-")
+}
+
 // search returns the bounds of the first match at or after start. end is noMatch if there is none.
 func (m *matcher) search(start int, isAnchored bool) (_, end int) {
 	for ; start <= len(m.text); start++ {
@@ -320,8 +326,7 @@ func (m *matcher) pushCaptures(start, end, minCount int) int {
 func (r *Runtime) findPattern(returnsBounds bool) int {
 	m := r.newMatcher()
 	start, end := min(max(resolvePosition(m.text, r.checkOptionalInteger(3, 1))-1, 0), len(m.text)), noMatch
-	r.charge(len(m.pattern) / scannedBytesPerStep)
-	if returnsBounds && (lua.LVAsBool(r.state.Get(4)) || !strings.ContainsAny(m.pattern, "^$*+?.([%-")) {
+	if returnsBounds && (lua.LVAsBool(r.state.Get(4)) || m.isLiteral()) {
 		for ; start+len(m.pattern) <= len(m.text); start++ {
 			if r.charge(1 + len(m.pattern)/copiedBytesPerStep); strings.HasPrefix(m.text[start:], m.pattern) {
 				end = start + len(m.pattern)
