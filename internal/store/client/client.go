@@ -63,6 +63,8 @@ type Client struct {
 	// commitFailures outlives each Log, because a holder that cannot commit loses its lease after
 	// two attempts.
 	commitFailures *failureTimes
+	// silentPrimaries has the addresses at which the primary link has left a heartbeat unanswered.
+	silentPrimaries *failureTimes
 	// logCount is the number of open Log values.
 	logCount atomic.Int32
 	// pendingCalls has values of *pendingCall.
@@ -108,7 +110,7 @@ func New(config Config) *Client {
 	}
 	c := &Client{
 		commitFailures: newFailureTimes(commitAvoidDuration), config: config, start: time.Now(),
-		checkRequests: make(chan struct{}, 1), preference: rand.Uint64(),
+		checkRequests: make(chan struct{}, 1), preference: rand.Uint64(), silentPrimaries: newFailureTimes(commitAvoidDuration),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.pendingCalls.New = newPendingCall
@@ -198,7 +200,11 @@ func (c *Client) sendRegistration() {
 // sendHeartbeat returns the view of the store process on l, and sets the clock from it.
 func (c *Client) sendHeartbeat(ctx context.Context, l *link) (*pb.View, error) {
 	view, sent := &pb.View{}, time.Since(c.start)
-	if err := l.Call(ctx, store.TypeHeartbeat, nil, view); err != nil {
+	err := l.Call(ctx, store.TypeHeartbeat, nil, view)
+	if l == c.primary.Load() {
+		c.recordHeartbeat(l.address, err != nil && ctx.Err() != nil)
+	}
+	if err != nil {
 		return nil, err
 	}
 	received := time.Since(c.start)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -307,9 +306,8 @@ type search struct {
 	finish    context.CancelCauseFunc
 	start     time.Time
 	addresses []string
-	// redirects, if set, replaces addresses with the relays that a store without nodes has named.
-	redirects atomic.Pointer[[]string]
-	next      atomic.Uint64
+	// next counts the dials.
+	next atomic.Uint64
 	// failures lets the next prober start early.
 	failures chan struct{}
 
@@ -317,13 +315,21 @@ type search struct {
 	primary *link
 	view    *pb.View
 	lastErr error
+	// redirects has the relays that a store without nodes has named. Each is tried once before the next of addresses,
+	// because the cluster replaces relays that stay down.
+	redirects []string
+	// addressIndex selects the next of addresses.
+	addressIndex int
 }
 
 // findPrimary returns the first link that answers a heartbeat. current, which may be nil, is tried
 // first and is never closed here. It fails only when ctx ends or, for the first connection, when
 // a store refuses the handshake.
 func (c *Client) findPrimary(ctx context.Context, current *link) (*link, *pb.View, error) {
-	s := &search{client: c, start: time.Now(), addresses: c.listRelays(), failures: make(chan struct{}, 1)}
+	s := &search{
+		client: c, start: time.Now(), addresses: c.silentPrimaries.moveFailedToEnd(c.listRelays()),
+		failures: make(chan struct{}, 1),
+	}
 	s.ctx, s.finish = context.WithCancelCause(ctx)
 	defer s.finish(nil)
 	if current != nil {
@@ -372,10 +378,8 @@ func (s *search) runProber(existing *link) {
 		return
 	}
 	for delay := time.Millisecond; s.ctx.Err() == nil; delay = timing.DoubleRetryDelay(delay) {
-		addresses := *cmp.Or(s.redirects.Load(), &s.addresses)
-		address := addresses[(s.next.Add(1)-1)%uint64(len(addresses))]
 		ctx, cancel := context.WithTimeout(s.ctx, timing.StallTimeout+4*delay)
-		l, err := s.client.dial(ctx, address)
+		l, err := s.client.dial(ctx, s.takeAddress())
 		cancel()
 		if err != nil {
 			s.recordFailure(err)
@@ -383,6 +387,29 @@ func (s *search) runProber(existing *link) {
 		} else if !s.probeLink(l) {
 			l.Close()
 		}
+	}
+}
+
+// takeAddress returns the address to dial next.
+func (s *search) takeAddress() (address string) {
+	s.next.Add(1)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.redirects) > 0 {
+		address, s.redirects = s.redirects[0], s.redirects[1:]
+	} else {
+		address, s.addressIndex = s.addresses[s.addressIndex], (s.addressIndex+1)%len(s.addresses)
+	}
+	return address
+}
+
+// addRedirects ignores view until the previous redirects have been tried, so that each of those gets its turn.
+func (s *search) addRedirects(view *pb.View) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.redirects) == 0 {
+		s.redirects = s.client.silentPrimaries.moveFailedToEnd(
+			orderAddresses(view.StoreAddresses, view.StorePenalties, s.client.preference))
 	}
 }
 
@@ -398,7 +425,7 @@ func (s *search) probeLink(l *link) bool {
 		}
 	}
 	if view.IsStorageOnly && len(view.StoreAddresses) > 0 {
-		s.redirects.Store(new(orderAddresses(view.StoreAddresses, view.StorePenalties, s.client.preference)))
+		s.addRedirects(view)
 		s.startNextProber()
 		return false
 	}
