@@ -67,6 +67,9 @@ func TestUpgradeFromVersion6StoresNoNewFormatUntilFinalization(t *testing.T) {
 	status, err := db.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Nil(t, status.Archive)
+	for _, store := range status.Stores {
+		require.Nil(t, store.FreeDiskBytes, store.Name)
+	}
 	output, err := c.runCommand(c.oldBinary, "restore", "--verify-only", "--from", directory)
 	require.NoError(t, err, output)
 

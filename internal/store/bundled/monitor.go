@@ -55,13 +55,17 @@ func (b *Backend) runMonitor() {
 func (b *Backend) buildReport(now time.Time, layout *clusterpb.Topology) *clusterpb.Report {
 	report := &clusterpb.Report{
 		Name: b.name, Address: b.config.Address, TopologyVersion: layout.GetVersion(), Lag: membership.LagReplaying,
-		IsDiskFull: b.directory.IsFull(), IsDiskExhausted: b.directory.IsExhausted(), FreeBytes: b.directory.FindFreeBytes(),
+		IsDiskFull: b.directory.IsFull(), IsDiskExhausted: b.directory.IsExhausted(),
 		IsStopping: b.cluster.IsStopping(), IsStopRequested: b.cluster.IsStopRequested(),
 		Build: buildinfo.GetVersion(), MaxVersion: wire.MaxVersion,
 		HasFeed: b.retention.HasFeed(), Zone: b.config.Zone, CpuDelay: b.cpuMeter.GetDelay().Microseconds(),
 		EnqueuedBytes: b.enqueuer.GetEnqueuedBytes() + b.replicas.GetRelayedBytes(), ClientVersion: b.clientVersion.Load(),
 	}
 	report.HasArchiver, report.KeepsLogForArchiver = b.retention.HasArchiver(), b.retention.KeepsLogForArchiver()
+	// A store of protocol version 6 would add the report to its digests at each change of this unknown field.
+	if b.cluster.GetState().GetClusterVersion() >= wire.ClusterVersion7 {
+		report.FreeBytes = b.directory.FindFreeBytes()
+	}
 	report.CpuShare, report.SustainedCpuShare = b.cpuProbe.recent.Load(), b.cpuProbe.sustained.Load()
 	logProblem := cmp.Or(b.replicas.AddToReport(report, layout, now), b.describeMissingFiles(layout))
 	b.router.AddToReport(report, now)

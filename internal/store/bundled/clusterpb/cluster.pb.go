@@ -1502,7 +1502,7 @@ type Report struct {
 	IsDiskFull bool      `protobuf:"varint,14,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// The disk is too full even for transactions that only delete.
 	IsDiskExhausted bool `protobuf:"varint,46,opt,name=is_disk_exhausted,json=isDiskExhausted,proto3" json:"is_disk_exhausted,omitempty"`
-	// Absent if the file system does not report it, and before protocol version 7.
+	// Absent if the file system does not report it, and before cluster version 7.
 	FreeBytes  *uint64 `protobuf:"varint,210,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
 	IsStopping bool    `protobuf:"varint,15,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	Build      string  `protobuf:"bytes,16,opt,name=build,proto3" json:"build,omitempty"`
