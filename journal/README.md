@@ -157,6 +157,8 @@ are in [docs/performance.md](../docs/performance.md).
 - [The history checker and the fault tests](history-checker.md)
 - [An independent test of cluster version 6](independent-test-of-version-6.md)
 - [An independent test of the standby, the history and consumers](independent-test-of-standby-and-history.md)
+- [The promises of the standby](promises-of-the-standby.md)
+- [The promises of the history and of consumers](promises-of-history-and-consumers.md)
 - [The final independent check of cluster version 6](independent-final-check.md)
 - [Simulation of the whole cluster](simulation.md)
 - [Tests that failed now and then, and the order of CI](test-reliability.md)
@@ -443,3 +445,43 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [The last attempt of a Go client hid the cause of a failure](bugs/short-last-attempt-hides-the-error.md)
 - [A slow history lookup omitted keys that a range delete removed](bugs/slow-range-delete-lost-removed-keys.md)
 - [Other content with an ID inherited its wait](bugs/other-content-inherited-a-wait.md)
+- [An abandoned call of a consumer joined again after its member had left](bugs/abandoned-consume-call-rejoined.md)
+- [A bulk import reported the success of an earlier run](bugs/bulk-import-reported-earlier-run.md)
+- [A bulk load gave a restarting archiver a gap](bugs/bulk-load-during-archiver-restart.md)
+- [A bulk load filled the disks, and storage never opened again](bugs/bulk-load-filled-disks.md)
+- [A compaction copied the rows of an abandoned load until the disk was full](bugs/compaction-copied-deleted-rows.md)
+- [An erasure waited for a snapshot of staged rows](bugs/erasure-waited-for-staged-rows.md)
+- [`history` printed nothing for a period after the end of the archive](bugs/history-silent-after-archive-end.md)
+- [A job's pause outlasted the deadline of a network caller](bugs/job-pause-outlasted-deadline.md)
+- [A large read started again at each late heartbeat](bugs/large-read-restarted-at-late-heartbeats.md)
+- [A log leader that was cut off from storage kept its roles](bugs/log-leader-cut-off-from-storage.md)
+- [The set-up of the repair tests timed out](bugs/marked-rows-set-up-timed-out.md)
+- [New formats were gated on a version that a release already had](bugs/new-formats-had-no-gate.md)
+- [A node kept searching among stores that could not serve it](bugs/node-search-forgot-failures.md)
+- [Python's `run_script` retried without its keys](bugs/python-script-retry-lost-keys.md)
+- [`cluster rebalance` reported completion without a store whose report was late](bugs/rebalance-omitted-late-store.md)
+- [With every replica of the commit log empty, `cluster recover` did nothing](bugs/recovery-without-any-log.md)
+- [A refused commit got a stored conflict](bugs/refused-commit-got-stored-conflict.md)
+- [A relay kept its nodes while their commits did not advance](bugs/relay-kept-stalled-nodes.md)
+- [A relay with the name of a log replica got no new topology](bugs/relay-with-store-name.md)
+- [The parts of a restore never completed](bugs/restore-parts-never-completed.md)
+- [The deadlines of a restore exceeded a store's memory](bugs/restored-deadlines-exceeded-memory.md)
+- [A safe stop counted a copy whose store heard no replica of the commit log](bugs/safe-stop-counted-cut-off-copy.md)
+- [A document with 33 ordinary floats exceeded the step limit](bugs/script-floats-exceeded-step-limit.md)
+- [A generic `for` that started with a call committed a wrong value](bugs/script-iterator-miscompiled.md)
+- [Cheap scripts on large values delay all clients](bugs/script-large-values-delay-others.md)
+- [The library and the arithmetic of scripts differed from Lua 5.1](bugs/script-library-differed-from-lua.md)
+- [A rolling restart refused cheap scripts, and so did a small burst](bugs/script-queue-refused-below-share.md)
+- [Typed replies became empty arrays, and sparse tables became nulls](bugs/script-replies-and-sparse-arrays.md)
+- [Failed scripts enlarged the Lua stack](bugs/script-stack-grew-between-calls.md)
+- [Valid Lua 5.1 failed, and `redis.pcall` raised the errors of arguments](bugs/script-valid-lua-failed.md)
+- [More than 1,024 shards before finalization blocked changes after a rollback](bugs/shard-limit-before-finalization.md)
+- [A relay leaked closed shared-memory connections](bugs/shared-memory-close-missed.md)
+- [A shared Redis connection was paused as a job](bugs/shared-redis-connection-was-paused.md)
+- [One seed of the simulation had two traces](bugs/simulation-diverged-once.md)
+- [The documented search for stale rows read from other stores](bugs/stale-row-search-read-other-stores.md)
+- [A stalled base filled the stores' disks](bugs/stalled-base-filled-disks.md)
+- [Stores reloaded a node certificate, and then failed every new connection](bugs/store-reloaded-node-certificate.md)
+- [Connections without TLS ended all handshakes of a store](bugs/tls-slot-leak.md)
+- [An upgrade test could fail on a correct system](bugs/upgrade-test-lost-resend-request.md)
+- [`erase --endpoint STAGING` erased the cluster in `SEQKV_STORES`](bugs/variable-overrode-endpoint.md)

@@ -69,3 +69,14 @@ That is 19 to 20.5 minutes; it is derived, not run. The lanes are now the limit,
 `e1efc530` took **1,172 s** from an empty build cache, with installed tools and no other load: 95 s of set-up, and then the lanes and the simulation ended within 40 s of each other. Two jobs failed.
 One was [a divergence of the simulation](bugs/simulation-diverged-once.md). In the other, `TestMembersCopyARangeInOrder` ran out of its minute under the race detector. It takes 9 s alone and 13 to 24 s on two cores, where
 one of four runs of `2f9823d2` timed out too. Its members wait for each other at every range delete, so its time follows the latency. The root package now has a lane of its own, which adds about 40 s by estimate.
+
+## The lanes alone
+
+CI then failed twice on commits that had just passed a full run. The idle class takes no CPU time from a lane in theory, but at a load
+average near 200 the lanes still shared caches, memory bandwidth and the disk with 32 simulators. About 830 tests depend on real time.
+
+The jobs without real time now run first, and the lanes afterwards. Under the race detector a lane runs one package at a time instead
+of two, and two of the store's fault tests instead of three. No test was dropped or eased. The former schedule is
+`scripts/test-under-load.sh`, because four of its failures were bugs of the product: [a rebalance that omitted a
+store](bugs/rebalance-omitted-late-store.md), a large read that started again, a refused commit with a stored conflict, and an abandoned
+call of a consumer that joined again.

@@ -11,3 +11,4 @@ Models noted these while reading the code or in runs under load.
 - A backup that pins a store with hung disk writes waits 30 s, and its next attempt can choose that store again, because `exportSnapshot` confirms the pin before its checkpoint. No run was watched through all three attempts.
 - An import of tiny values followed by values of 1 kB failed in one of four runs at 750 kB/s, as did that of 90a87b3. It limits the transactions in flight, not their bytes.
 - During an erasure in a SeaweedFS bucket with suspended versioning and delete markers, an archiver logged a gap in one of six runs. Whether the gap was real was not checked.
+- Under faults, one backup failed and some calls of `History` got `INCOMPATIBLE`. Neither was traced.
