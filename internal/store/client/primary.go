@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/flow"
+	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
@@ -235,7 +236,28 @@ func (c *Client) returnToPreferred(current *link) {
 		}
 		c.logRelayFailure(err)
 	}
-	_ = c.moveTo(c.listAddresses()[0], current)
+	preferred := c.listAddresses()[0]
+	if _ = c.moveTo(preferred, current); c.primary.Load() == current {
+		c.leaveSheddingStore(current, preferred)
+	}
+}
+
+// leaveSheddingStore tries up to proberCount stores other than preferred if that of current is avoided and has the highest
+// penalty. Such a store may be cut off from its peers, and its penalties then do not show which of them can serve.
+func (c *Client) leaveSheddingStore(current *link, preferred string) {
+	view := c.GetView()
+	index := slices.Index(view.StoreAddresses, current.address)
+	if !view.IsAvoided || index < 0 || index >= len(view.StorePenalties) || view.StorePenalties[index] < health.MaxPenalty {
+		return
+	}
+	others := slices.DeleteFunc(orderAddresses(view.StoreAddresses, nil, rand.Uint64()), func(address string) bool {
+		return address == current.address || address == preferred
+	})
+	for _, address := range others[:min(len(others), proberCount)] {
+		if c.moveTo(address, current) == nil {
+			return
+		}
+	}
 }
 
 // moveTo replaces the primary link, current, by one to address if that process is ready.

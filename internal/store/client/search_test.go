@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/seqkv/seqkv/internal/health"
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
 	"github.com/seqkv/seqkv/internal/timing"
@@ -99,6 +100,50 @@ func TestNodeFollowsTheReplacementOfTheRelaysThatItWasSentTo(t *testing.T) {
 			defer client.Close()
 			require.Equal(t, "replacement", client.primary.Load().address)
 			require.Less(t, dialCount.Load(), int32(3*proberCount*time.Minute/timing.MaxRetryDelay))
+		})
+	}
+}
+
+// A store that is cut off from its peers gives them the highest penalty too, so the node's order of the stores stays.
+func TestNodeLeavesPreferredStoreOnlyIfThatShedsItsNodes(t *testing.T) {
+	addresses := orderAddresses([]string{"a", "b", "c", "d"}, nil, 1)
+	for name, test := range map[string]struct {
+		penalty      uint32
+		avoidedCount int
+		expected     string
+	}{
+		"cut off":                {penalty: health.MaxPenalty, avoidedCount: 3, expected: addresses[3]},
+		"all stores are cut off": {penalty: health.MaxPenalty, avoidedCount: 4, expected: addresses[0]},
+		"all stores are slow":    {penalty: health.MaxPenalty, expected: addresses[0]},
+		"behind the log":         {avoidedCount: 1, expected: addresses[0]},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute)
+			var hasFault atomic.Bool
+			client := New(Config{
+				Endpoint: newClusterEndpoint(), Addresses: addresses,
+				dial: func(_ context.Context, address, service string) (*wire.Conn, error) {
+					return dialScriptedStore(address, service, func(conn *wire.Conn, frame wire.Frame) bool {
+						view := &pb.View{State: &pb.State{}, StoreAddresses: addresses}
+						if hasFault.Load() {
+							view.IsAvoided = slices.Contains(addresses[:test.avoidedCount], address)
+							view.StorePenalties = slices.Repeat([]uint32{test.penalty}, len(addresses))
+						}
+						conn.Reply(frame, view, nil)
+						return true
+					}), nil
+				},
+			})
+			client.preference = 1
+			require.NoError(t, client.Start(t.Context()))
+			defer client.Close()
+			require.Equal(t, addresses[0], client.primary.Load().address)
+			hasFault.Store(true)
+			time.Sleep((rebalanceHeartbeats + 1) * heartbeatInterval)
+			primary := client.primary.Load()
+			require.Equal(t, test.expected, primary.address, name)
+			time.Sleep(time.Minute)
+			require.Same(t, primary, client.primary.Load(), name)
 		})
 	}
 }
