@@ -98,7 +98,7 @@ func startWithStaleCopies(t *testing.T, shape clusterShape) (*testCluster, *work
 	return c, w
 }
 
-// TestStaleStorageIsReplacedOnceItsDirectoryIsMoved follows "A store has stale rows" in CHANGELOG.md.
+// TestStaleStorageIsReplacedOnceItsDirectoryIsMoved follows "A store has stale rows" in docs/failures.md.
 func TestStaleStorageIsReplacedOnceItsDirectoryIsMoved(t *testing.T) {
 	t.Parallel()
 	c, w := startWithStaleCopies(t, defaultLayout)
