@@ -28,8 +28,12 @@ func testForwarding(t *testing.T, partitionCount uint32) {
 			return stallingListener{Listener: listener, stall: stalls[name]}
 		},
 	})
+	clusterVersion := uint32(wire.ClusterVersion6)
+	if partitionCount > 1 {
+		clusterVersion = wire.ClusterVersion7
+	}
 	for _, process := range c.processes {
-		process.config.Endpoint.SetClusterVersion(wire.ClusterVersion6)
+		process.config.Endpoint.SetClusterVersion(clusterVersion)
 	}
 	w := c.startWorkload()
 	w.Backends = c.getBackends()[:3]
