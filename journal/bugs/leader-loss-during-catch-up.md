@@ -4,7 +4,7 @@ Found by a [model-run measurement](../two-terabytes-again.md#faults-of-the-log).
 
 **Symptom.** On 200 stores, a second kill of the log's leader 20 s after the first stalled commits for 5.6 s.
 
-**Cause.** The first victim was still behind. Every majority then includes it, and it can confirm a new entry only once it has all earlier ones. Its copy ran at about the log's own rate.
+**Cause.** The first victim was still behind. Every majority then includes it, and it can confirm a new entry only once it has all earlier ones. In an earlier run, such a copy ran at about the log's own rate.
 
 **Left to try.** No fix was tried. A commit needs two disks, so the wait can only be shortened: copy from both peers, or let the replica store new entries before the missing ones.
 
