@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"runtime"
 	"time"
@@ -67,6 +68,25 @@ func (c *Client) send(frame wire.Frame, message wire.Message, isLarge bool, done
 // calls Forget when it has the verdict.
 func (c *Client) Enqueue(entry txn.Entry, done func(wire.Frame, error)) Request {
 	return c.send(wire.Frame{Type: store.TypeEnqueue, Body: entry}, nil, len(entry) > lane.MaxSmallBytes, done)
+}
+
+// CheckEnqueuedOnce returns an error unless the relay of r confirms that it has appended the entry at most once. r is
+// a result of Enqueue for an entry with a read version. It returns nil for a relay below protocol version 7, which cannot tell.
+func (r Request) CheckEnqueuedOnce(ctx context.Context) error {
+	if r.link.Version < wire.ClusterVersion7 {
+		return nil
+	}
+	result := make(chan error, 1)
+	frame := wire.Frame{Type: store.TypeCheckEnqueue, Body: binary.AppendUvarint(nil, r.id)}
+	requestID := r.link.Start(frame, nil, func(_ wire.Frame, err error) { result <- err })
+	r.link.Flush()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		r.link.Forget(requestID)
+		return ctx.Err()
+	}
 }
 
 // RequestRetry returns a channel that is closed when the failed request r should be sent again:
@@ -142,9 +162,20 @@ func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRes
 	sent := c.send(frame, request, isLarge, call.deliver)
 	var retry <-chan struct{}
 	var lastErr error
+	isExpensive := isLarge || request.MaxBytes > lane.MaxSmallBytes
+	// countingLink, if not nil, has this read in its restartedReadCount.
+	var countingLink *link
+	releaseLink := func() {
+		if countingLink != nil {
+			countingLink.restartedReadCount.Add(-1)
+			countingLink = nil
+		}
+	}
+	defer releaseLink()
 	for {
 		select {
 		case answer := <-call.replies:
+			releaseLink()
 			c.config.Wakeups.ObserveWakeup(answer.receiveTime)
 			result, err := parseReadResult(sent.link, answer)
 			if !isRetryable(err) {
@@ -152,7 +183,7 @@ func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRes
 				call.timer.Stop()
 				c.pendingCalls.Put(call)
 				// The wait in the large lane says nothing about the link.
-				if lastErr == nil && !isLarge && request.MaxBytes <= lane.MaxSmallBytes {
+				if lastErr == nil && !isExpensive {
 					c.readLatency.Observe(time.Since(start))
 				}
 				if err == nil {
@@ -162,7 +193,12 @@ func (c *Client) Read(ctx context.Context, request *pb.ReadRequest) (*pb.ReadRes
 			}
 			lastErr, retry = err, c.RequestRetry(sent)
 		case <-retry:
+			previousLink := sent.link
 			retry, sent = nil, c.send(frame, request, isLarge, call.deliver)
+			if isExpensive && sent.link != previousLink {
+				countingLink = sent.link
+				countingLink.restartedReadCount.Add(1)
+			}
 		case <-call.timer.C:
 			age := time.Since(start)
 			if age >= timing.CallTimeout || c.IsClosed() {
