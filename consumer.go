@@ -121,6 +121,6 @@ func (db *DB) consumeOnce(
 // isTransientForConsumer includes an unknown outcome, which the stored position resolves.
 func isTransientForConsumer(err error) bool {
 	return slices.ContainsFunc([]error{
-		ErrUnavailable, ErrDeadlineExceeded, ErrOverloaded, ErrDiskFull, ErrOutcomeUnknown, ErrConflict, ErrAborted,
+		ErrUnavailable, ErrDeadlineExceeded, ErrOverloaded, ErrDiskFull, ErrOutcomeUnknown, ErrConflict, ErrAborted, ErrStandby,
 	}, func(transient error) bool { return errors.Is(err, transient) })
 }

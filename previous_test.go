@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/standby"
+	"github.com/seqkv/seqkv/internal/wire"
 	"github.com/seqkv/seqkv/seqkvtest"
 )
 
@@ -108,4 +110,34 @@ func TestEveryKeyOfAMassExpiryHasItsPreviousValue(t *testing.T) {
 		require.NotNil(t, change.Previous)
 		require.Equal(t, change.Kind == seqkv.MutationDelete, string(change.Previous.Value) == string(change.Key)+value)
 	}
+}
+
+func TestRangeBeyondTheLimitOfRecordingsIsRefused(t *testing.T) {
+	t.Parallel()
+	db := seqkvtest.StartCluster(t).DB
+	var err error
+	// A range counts twice its prefix, and the limit is 16 KiB.
+	for index := 0; index < 9 && err == nil; index++ {
+		var watcher seqkv.Watcher
+		if watcher, err = db.Watch(t.Context(), seqkv.WatchRequest{Prefix: fmt.Appendf(nil, "%01000d", index), PreviousValues: true}); err == nil {
+			watcher.Close()
+		}
+	}
+	require.ErrorIs(t, err, seqkv.ErrInvalidArgument)
+	require.ErrorContains(t, err, "9 ranges")
+}
+
+func TestRecordingOutlastsADeletedConsumerByTenMinutes(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := t.Context(), seqkvtest.StartCluster(t)
+	require.NoError(t, cluster.DB.CreateConsumer(ctx, seqkv.ConsumerConfig{Name: "all", PreviousValues: true}))
+	require.NoError(t, cluster.DB.DeleteConsumer(ctx, "all"))
+	connection, err := standby.Connect(ctx, &wire.Endpoint{Name: "test"}, "", cluster.StoreAddresses)
+	require.NoError(t, err)
+	defer connection.Client.Close()
+	state, err := connection.FetchState(ctx)
+	require.NoError(t, err)
+	require.Len(t, state.RecordedRanges, 1)
+	remaining := time.Duration(state.RecordedRanges[0].ExpireTime-cluster.DB.NewID().Time()) * time.Microsecond
+	require.InDelta(t, 15, remaining.Minutes(), 5.1)
 }

@@ -71,12 +71,14 @@ func (h *historyScan) buildEntries(ctx context.Context, events []*txn.Event) (en
 		case err != nil && !isSlow:
 			return nil, err
 		case len(entries) == 1:
+			limitExpandedDeletes(&entries[0], newEntry(events[0], h.keyRange).Changes)
 			return limitResponse(entries), nil
 		case isSlow || budget.isExceeded():
 			events = events[:(len(events)+pageDivisor-1)/pageDivisor]
 		case finishedCount == 0:
 			events = events[:1]
 		default:
+			limitExpandedDeletes(&entries[0], newEntry(events[0], h.keyRange).Changes)
 			return limitResponse(entries[:finishedCount]), nil
 		}
 	}
@@ -92,6 +94,31 @@ func getScanDeadline(ctx context.Context, entryCount int) time.Time {
 		return time.Now().Add(pageTimeout)
 	}
 	return deadline.Add(-time.Until(deadline) / 3)
+}
+
+// limitExpandedDeletes removes the deletes of removed rows from entry, for each range delete whose keys do not fit
+// usualResponseBytes. committed has the changes of entry without those.
+func limitExpandedDeletes(entry *txn.HistoryEntry, committed []txn.Change) {
+	if entry.GetSize() <= usualResponseBytes {
+		return
+	}
+	unexpanded := *entry
+	unexpanded.Changes = committed
+	remainingBytes, expanded := usualResponseBytes-unexpanded.GetSize(), entry.Changes
+	entry.Changes = nil
+	for _, original := range committed {
+		count, byteCount := 0, 0
+		for ; expanded[count].Kind != original.Kind; count++ {
+			byteCount += len(expanded[count].Key) + txn.HistoryOverheadBytes
+		}
+		change := expanded[count]
+		if byteCount <= remainingBytes {
+			entry.Changes, remainingBytes = append(entry.Changes, expanded[:count]...), remainingBytes-byteCount
+		} else if count > 0 {
+			change.Previous = nil
+		}
+		entry.Changes, expanded = append(entry.Changes, change), expanded[count+1:]
+	}
 }
 
 // limitResponse returns the leading entries that fit a response. If the first does not, it loses previous values.

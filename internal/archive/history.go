@@ -60,8 +60,16 @@ func (r *Reader) VisitHistory(
 	}
 	request.Limit = cmp.Or(request.Limit, txn.DefaultHistoryLimit)
 	h := &historyScan{request: request, keyRange: keyRange, visit: visit, pageStartTime: time.Now()}
-	if h.query, err = r.openQuery(ctx, clusterID, false); err != nil {
+	if h.query, err = r.openQuery(ctx, clusterID, false); err == nil && request.ContinueVersion > h.query.end.Version {
+		// The previous page has included the segments after the index.
+		h.query, err = r.openQuery(ctx, clusterID, true)
+	}
+	if err != nil {
 		return err
+	} else if request.ContinueVersion > h.query.end.Version && !request.OldestFirst {
+		// The previous page is from another archive. This one would skip the versions that it does not have yet.
+		return txn.ErrUnavailable.Withf("continue_version is %d, but the node's archive ends at version %d",
+			request.ContinueVersion, h.query.end.Version)
 	} else if err := h.findBounds(ctx); err != nil {
 		return err
 	}
@@ -103,7 +111,7 @@ func (h *historyScan) findBounds(ctx context.Context) error {
 	var group errgroup.Group
 	if request.Since != 0 {
 		group.Go(func() error {
-			version, _, err := q.findVersionAt(ctx, request.Since-1)
+			version, _, err := q.findVersionAt(ctx, max(request.Since, math.MinInt64+1)-1)
 			h.afterVersion = max(h.afterVersion, version)
 			return err
 		})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -103,11 +104,12 @@ func (p *poll) runRound(ctx context.Context) (*txn.ConsumeResponse, error) {
 }
 
 func (p *poll) selectChanges(ctx context.Context, s *state, selected *selection, waitTime time.Duration) error {
-	key, version := newStreamKey(s, p.request.Member), s.positions.findMinimum(selected.partitions).Version
-	if s.head.Version-version > minCatchUpLag {
+	key, oldest := newStreamKey(s, p.request.Member), s.positions.findMinimum(selected.partitions)
+	if s.head.Version-oldest.Version > minCatchUpLag {
 		ctx = txn.WithCatchUp(ctx)
 	}
-	source, err := p.streams.takeStream(ctx, p.database, key, selected.partitions, version)
+	isBehind := s.head.Time-oldest.Time > maxIdleLag.Microseconds()
+	source, err := p.streams.takeStream(ctx, p.database, key, selected.partitions, oldest.Version, isBehind)
 	if err != nil {
 		return err
 	}
@@ -115,8 +117,7 @@ func (p *poll) selectChanges(ctx context.Context, s *state, selected *selection,
 	if err := source.fillSelection(ctx, selected, waitTime); err != nil {
 		source.watcher.Close()
 		if len(selected.events) == 0 && errors.Is(err, txn.ErrHistoryTruncated) {
-			return txn.ErrHistoryTruncated.Withf("consumer %q cannot continue after version %d: %v; to skip the gap, delete it and "+
-				"create it with a later after_version", s.name, selected.reached.Version, err)
+			return newGapError(s.name, &selected.positions, err)
 		} else if len(selected.events) == 0 {
 			return err
 		}
@@ -128,6 +129,17 @@ func (p *poll) selectChanges(ctx context.Context, s *state, selected *selection,
 	}
 	p.streams.returnStream(key, source)
 	return nil
+}
+
+// newGapError names the lowest position of the consumer, because a higher one would skip the changes of some keys.
+func newGapError(name string, positions *positionTable, cause error) error {
+	lowest := positions.findMinimum(allPartitions).Version
+	highest := slices.MaxFunc(positions[:], func(a, b position) int { return cmp.Compare(a.Version, b.Version) }).Version
+	description := fmt.Sprintf("consumer %q cannot continue after version %d", name, lowest)
+	if highest > lowest {
+		description += fmt.Sprintf(", and has consumed some keys through version %d", highest)
+	}
+	return txn.ErrHistoryTruncated.Withf("%s: %v; to skip the gap, delete it and create it with a later after_version", description, cause)
 }
 
 // finishRound returns the selected changes. Without any, it stores the progress of own itself.

@@ -5,7 +5,9 @@ package consumer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -24,6 +26,7 @@ const (
 type Database interface {
 	Scan(context.Context, txn.ScanRequest) (*txn.ScanResponse, error)
 	Commit(context.Context, *txn.Transaction) (*txn.Outcome, error)
+	GetOutcome(context.Context, txn.ID) (*txn.Outcome, error)
 	Watch(context.Context, txn.WatchRequest) (txn.Watcher, error)
 	// RecordPreviousValues makes the cluster record the previous values of keyRange for owner, for between half of
 	// duration and all of it. A zero duration ends that.
@@ -53,7 +56,11 @@ func (c *Coordinator) getTime() int64 { return c.database.NewID().Time() }
 // commitCheckpoints writes checkpoints together, and deletes the keys of those without a value. It returns the new
 // version, or 0 if a key has changed.
 func (c *Coordinator) commitCheckpoints(ctx context.Context, checkpoints ...txn.Checkpoint) (uint64, error) {
-	transaction := &txn.Transaction{ID: c.database.NewID()}
+	return c.commitTransaction(ctx, newCheckpointTransaction(c.database.NewID(), checkpoints...))
+}
+
+func newCheckpointTransaction(id txn.ID, checkpoints ...txn.Checkpoint) *txn.Transaction {
+	transaction := &txn.Transaction{ID: id}
 	for _, checkpoint := range checkpoints {
 		mutation := txn.Mutation{Kind: txn.MutationPut, Key: checkpoint.Key, Value: checkpoint.Value}
 		if checkpoint.Value == nil {
@@ -63,13 +70,15 @@ func (c *Coordinator) commitCheckpoints(ctx context.Context, checkpoints ...txn.
 		transaction.Conditions = append(transaction.Conditions,
 			txn.Condition{Kind: txn.ConditionVersion, Key: checkpoint.Key, Version: checkpoint.Version})
 	}
-	return c.commitTransaction(ctx, transaction)
+	return transaction
 }
 
 // commitTransaction returns the version of transaction, or 0 if another attempt can succeed.
 func (c *Coordinator) commitTransaction(ctx context.Context, transaction *txn.Transaction) (uint64, error) {
 	outcome, err := c.database.Commit(ctx, transaction)
 	switch {
+	case errors.Is(err, txn.ErrIDReused):
+		return 0, nil
 	case err != nil:
 		return 0, txn.AsError(err).WithID(txn.ID{})
 	case outcome.Status == txn.StatusCommitted:
@@ -81,6 +90,18 @@ func (c *Coordinator) commitTransaction(ctx context.Context, transaction *txn.Tr
 	}
 }
 
+// selectID returns the ID for the next commit of a call whose caller has chosen callID, which may be zero.
+func (c *Coordinator) selectID(callID txn.ID) txn.ID {
+	if callID.IsZero() {
+		return c.database.NewID()
+	}
+	return callID
+}
+
+func newDecidedIDError(callID txn.ID) error {
+	return txn.ErrIDReused.Withf("transaction_id %s already has an outcome; repeat the request with a new one", callID)
+}
+
 func (c *Coordinator) requestRecording(ctx context.Context, name string, definition *record) error {
 	if !definition.PreviousValues {
 		return nil
@@ -89,6 +110,7 @@ func (c *Coordinator) requestRecording(ctx context.Context, name string, definit
 }
 
 // CreateConsumer creates a consumer. One that exists with the same prefix and previous values keeps its position.
+// ctx can be from txn.WithConsumerCallID.
 func (c *Coordinator) CreateConsumer(ctx context.Context, config txn.ConsumerConfig) error {
 	if err := config.Validate(); err != nil {
 		return err
@@ -98,6 +120,7 @@ func (c *Coordinator) CreateConsumer(ctx context.Context, config txn.ConsumerCon
 	definition := &record{
 		Prefix: config.Prefix, PreviousValues: config.PreviousValues, key: getDefinitionKey(config.Name), partitions: allPartitions,
 	}
+	callID, isDecided := txn.GetConsumerCallID(ctx), false
 	for isRecording := !config.PreviousValues; ; isRecording = true {
 		states, start, err := loadStates(ctx, c.database.Scan, "")
 		index := slices.IndexFunc(states, func(s *state) bool { return s.name == config.Name })
@@ -108,8 +131,15 @@ func (c *Coordinator) CreateConsumer(ctx context.Context, config txn.ConsumerCon
 			if existing := states[index].definition; !bytes.Equal(existing.Prefix, config.Prefix) ||
 				existing.PreviousValues != config.PreviousValues {
 				return txn.ErrInvalidArgument.Withf("consumer %q exists with another prefix or previous_values", config.Name)
+			} else if !callID.IsZero() && !isDecided {
+				// Otherwise a delayed repetition could create the consumer after its deletion.
+				if _, err := c.database.GetOutcome(ctx, callID); err != nil {
+					return txn.AsError(err).WithID(txn.ID{})
+				}
 			}
 			return c.requestRecording(ctx, config.Name, definition)
+		case isDecided:
+			return cmp.Or(c.endRecording(ctx, config.Name), newDecidedIDError(callID))
 		case len(states) >= txn.MaxConsumers:
 			return txn.ErrInvalidArgument.Withf("cluster has its limit of %d consumers", txn.MaxConsumers)
 		case config.HasAfterVersion && config.AfterVersion > start.Version:
@@ -120,18 +150,39 @@ func (c *Coordinator) CreateConsumer(ctx context.Context, config txn.ConsumerCon
 				return err
 			}
 			continue
-		case config.HasAfterVersion:
-			start.Version = config.AfterVersion
+		case config.HasAfterVersion && config.AfterVersion < start.Version:
+			start = position{Version: config.AfterVersion, Time: cmp.Or(c.findNextCommitTime(ctx, config.AfterVersion), start.Time)}
 		}
 		var positions positionTable
 		positions.advancePartitions(allPartitions, start)
-		if version, err := c.commitCheckpoints(ctx, definition.newCheckpoint(&positions)); version != 0 || err != nil {
+		transaction := newCheckpointTransaction(c.selectID(callID), definition.newCheckpoint(&positions))
+		if version, err := c.commitTransaction(ctx, transaction); version != 0 || err != nil {
 			return err
+		}
+		isDecided = !callID.IsZero()
+	}
+}
+
+// findNextCommitTime returns the time of the first change after version, or 0 if that cannot be read within pollInterval.
+func (c *Coordinator) findNextCommitTime(ctx context.Context, version uint64) int64 {
+	ctx, cancel := context.WithTimeout(ctx, pollInterval)
+	defer cancel()
+	watcher, err := c.database.Watch(ctx, txn.WatchRequest{AfterVersion: version, HasAfterVersion: true})
+	if err != nil {
+		return 0
+	}
+	defer watcher.Close()
+	for {
+		if event, err := watcher.Next(ctx); err != nil {
+			return 0
+		} else if event.CommitTime != 0 {
+			return event.CommitTime
 		}
 	}
 }
 
 // DeleteConsumer deletes a consumer, if it exists. No checkpoint of its members commits afterwards.
+// ctx can be from txn.WithConsumerCallID.
 func (c *Coordinator) DeleteConsumer(ctx context.Context, name string) error {
 	if err := txn.ValidateConsumerName("name", name); err != nil {
 		return err
@@ -140,13 +191,24 @@ func (c *Coordinator) DeleteConsumer(ctx context.Context, name string) error {
 	defer cancel()
 	keyRange := txn.PrefixRange(getDefinitionKey(name))
 	mutations := []txn.Mutation{{Kind: txn.MutationDeleteRange, Key: keyRange.Start, End: keyRange.End}}
-	for {
-		if version, err := c.commitTransaction(ctx, &txn.Transaction{ID: c.database.NewID(), Mutations: mutations}); err != nil {
+	for callID := txn.GetConsumerCallID(ctx); ; {
+		if version, err := c.commitTransaction(ctx, &txn.Transaction{ID: c.selectID(callID), Mutations: mutations}); err != nil {
 			return err
 		} else if version != 0 {
-			return c.database.RecordPreviousValues(ctx, name, txn.Range{}, 0)
+			return c.endRecording(ctx, name)
+		} else if !callID.IsZero() {
+			return newDecidedIDError(callID)
 		}
 	}
+}
+
+// endRecording ends the recording of previous values for name, unless a consumer that has been created since needs it.
+func (c *Coordinator) endRecording(ctx context.Context, name string) error {
+	states, _, err := loadStates(ctx, c.database.Scan, name)
+	if err != nil || len(states) > 0 && states[0].definition.PreviousValues {
+		return err
+	}
+	return c.database.RecordPreviousValues(ctx, name, txn.Range{}, 0)
 }
 
 // ListConsumers describes the consumer with name, if it exists, or all for an empty name.

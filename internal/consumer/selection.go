@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// maxResponseBytes limits the keys and values of a response.
+	// maxResponseBytes limits the encoded events of a response.
 	maxResponseBytes = 2 << 20
+	// These bound the Protobuf encoding of an event, a change and a previous value, besides labels, keys and values.
+	encodedEventBytes, encodedChangeBytes, encodedPreviousBytes = 80, 32, 32
 	// barrierPartition is the one whose member gets the transactions with a range delete.
 	barrierPartition = 0
 )
@@ -36,7 +38,10 @@ type selection struct {
 type size struct{ changeCount, byteCount int }
 
 func (s *size) subtractChange(change *txn.Change) {
-	s.changeCount, s.byteCount = s.changeCount-1, s.byteCount-change.GetSize()
+	s.changeCount, s.byteCount = s.changeCount-1, s.byteCount-change.GetSize()-encodedChangeBytes
+	if change.Previous != nil {
+		s.byteCount -= encodedPreviousBytes
+	}
 }
 
 func (s size) isNegative() bool { return s.changeCount < 0 || s.byteCount < 0 }
@@ -104,6 +109,9 @@ func (s *selection) filterChanges(event *txn.Event, partitions partitionSet) ([]
 			changes = append(changes, *change)
 			room.subtractChange(change)
 		}
+	}
+	if len(changes) > 0 {
+		room.byteCount -= encodedEventBytes + len(event.Label)
 	}
 	return changes, room
 }

@@ -14,6 +14,9 @@ const (
 	maxIdleStreams = 256
 	// streamIdleTimeout is how long a watch stays open for the next call.
 	streamIdleTimeout = 30 * time.Second
+	// maxBacklogAge is how long a member that is behind may get what its stream has read. An erasure removes values from
+	// the log and the archive, but reaches no buffer.
+	maxBacklogAge = 5 * time.Second
 	// maxUncommittedBytes limits the events that a stream keeps for a repeated call.
 	maxUncommittedBytes = 32 << 20
 	maxReadAheadBytes   = maxUncommittedBytes / 2
@@ -32,6 +35,10 @@ type stream struct {
 	// uncommitted has the events after baseVersion that the watcher has returned, through lastVersion.
 	uncommitted              []*txn.Event
 	baseVersion, lastVersion uint64
+	// firstReadTime is when the watcher first advanced. A new stream can wait long for that, and has read nothing yet.
+	firstReadTime time.Time
+	// returnTime is the end of the last call.
+	returnTime time.Time
 	// heads are the snapshots of recent calls, oldest first.
 	heads     []position
 	idleTimer *time.Timer
@@ -62,9 +69,20 @@ func (s *stream) startReadAhead() {
 func (s *stream) receiveEvent(ctx context.Context) (*txn.Event, error) {
 	event, err := s.watcher.Next(ctx)
 	if err == nil {
+		if s.firstReadTime.IsZero() && event.Version > s.lastVersion {
+			s.firstReadTime = time.Now()
+		}
 		s.uncommitted, s.lastVersion = append(s.uncommitted, event), event.Version
 	}
 	return event, err
+}
+
+// hasOldBacklog reports whether s may have events that were read more than maxBacklogAge ago.
+func (s *stream) hasOldBacklog() bool {
+	if s.firstReadTime.IsZero() {
+		return s.watcher.Buffered() > 0 && time.Since(s.returnTime) > maxBacklogAge
+	}
+	return time.Since(s.firstReadTime) > maxBacklogAge
 }
 
 func getEventBytes(event *txn.Event) (byteCount int) {
@@ -145,15 +163,17 @@ func (p *streamPool) closeStream(key streamKey) {
 	}
 }
 
-// takeStream returns a stream that has the changes of partitions after version.
+// takeStream returns a stream that has the changes of partitions after version. isBehind says that those are old enough
+// for an erasure to have removed them.
 func (p *streamPool) takeStream(
-	ctx context.Context, database Database, key streamKey, partitions partitionSet, version uint64,
+	ctx context.Context, database Database, key streamKey, partitions partitionSet, version uint64, isBehind bool,
 ) (*stream, error) {
 	s := p.removeStream(key, nil)
 	if s != nil {
 		s.readAhead.Wait()
 	}
-	if s != nil && s.partitions == partitions && s.baseVersion <= version && version <= s.lastVersion {
+	if s != nil && s.partitions == partitions && s.baseVersion <= version && version <= s.lastVersion &&
+		(!isBehind || !s.hasOldBacklog()) {
 		s.uncommitted = slices.DeleteFunc(s.uncommitted, func(event *txn.Event) bool { return event.Version <= version })
 		s.baseVersion = version
 		return s, nil
@@ -177,7 +197,7 @@ func (p *streamPool) returnStream(key streamKey, s *stream) {
 	if p.byKey == nil {
 		p.byKey = map[streamKey]*stream{}
 	}
-	p.byKey[key] = s
+	p.byKey[key], s.returnTime = s, time.Now()
 	s.idleTimer = time.AfterFunc(streamIdleTimeout, func() {
 		if p.removeStream(key, s) != nil {
 			s.watcher.Close()

@@ -19,8 +19,9 @@ const (
 	watchRecordingDuration = 2 * store.DefaultFeedRetention
 	// recordingCheckInterval separates the checks of a watch that its range is still recorded.
 	recordingCheckInterval = 10 * time.Second
-	// endingRecordingDuration is how long the range of a deleted consumer stays, for the watches that relied on it.
-	endingRecordingDuration = 3 * recordingCheckInterval
+	// endingRecordingDuration is how long the range of a deleted consumer stays, for a consumer that replaces it and
+	// for the watches that relied on it.
+	endingRecordingDuration = watchRecordingDuration
 )
 
 // RecordPreviousValues implements consumer.Database. An empty owner stands for watches, which any range covers. It returns

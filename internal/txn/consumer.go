@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"context"
 	"regexp"
 	"time"
 )
@@ -108,4 +109,19 @@ func (r *ConsumeRequest) Validate() error {
 		return err
 	}
 	return ValidateConsumerName("member", r.Member)
+}
+
+type consumerCallIDKey struct{}
+
+// WithConsumerCallID returns the context for a CreateConsumer or a DeleteConsumer that its caller may repeat. The call
+// commits only with id, and decides it before it succeeds, so a delayed repetition has no effect. It returns ErrIDReused
+// if it needs another ID.
+func WithConsumerCallID(ctx context.Context, id ID) context.Context {
+	return context.WithValue(ctx, consumerCallIDKey{}, id)
+}
+
+// GetConsumerCallID returns the id of WithConsumerCallID, or the zero ID.
+func GetConsumerCallID(ctx context.Context) ID {
+	id, _ := ctx.Value(consumerCallIDKey{}).(ID)
+	return id
 }

@@ -63,10 +63,12 @@ type HistoryEntry struct {
 	OtherRanges []Range
 }
 
+// HistoryOverheadBytes is what HistoryEntry.GetSize counts for a change besides its keys and values.
+const HistoryOverheadBytes = 48
+
 // GetSize returns at least the size of e in a response.
 func (e *HistoryEntry) GetSize() int {
-	const overheadBytes = 48
-	size := len(e.Label) + (2+len(e.Changes)+len(e.OtherKeys)+len(e.OtherRanges))*overheadBytes
+	size := len(e.Label) + (2+len(e.Changes)+len(e.OtherKeys)+len(e.OtherRanges))*HistoryOverheadBytes
 	for index := range e.Changes {
 		size += e.Changes[index].GetSize()
 	}

@@ -18,6 +18,22 @@ std::string CreateMemberName() {
   return std::to_string(random()) + "-" + std::to_string(random()) + "-" + std::to_string(random());
 }
 
+// A creation needs another ID only after an abort or a concurrent deletion.
+constexpr int kMaxCreationIds = 4;
+
+// The ID keeps a delayed attempt from creating the consumer again after its deletion.
+void SendCreation(internal::NodeSet* nodes, const Command& command, int id_count, const Client::EndCallback& on_end) {
+  nodes->Call(Command().Add("SEQKV.NEWID"), [=](const Response& id_response) {
+    if (id_response.error) return on_end(id_response.error);
+    nodes->CallSlowCommand(Command().Add(command, "ID", id_response.reply.text), [=](const Response& response) {
+      if (!response.error || response.error->reason != "ID_REUSED" || id_count == kMaxCreationIds) {
+        return on_end(response.error);
+      }
+      SendCreation(nodes, command, id_count + 1, on_end);
+    });
+  });
+}
+
 // The calls of one member. The client's thread ends before the client and its NodeSet are destroyed.
 struct Member : std::enable_shared_from_this<Member> {
   Client* client = nullptr;
@@ -83,8 +99,7 @@ void Client::CreateConsumer(std::string_view name, const ConsumerOptions& option
   command.Add("SEQKV.CREATECONSUMER", name, "PREFIX", options.prefix);
   if (options.after_version) command.Add("AFTER", *options.after_version);
   if (options.previous_values) command.Add("WITHPREVIOUS");
-  nodes_->CallSlowCommand(std::move(command), [on_end = internal::GuardCallback(std::move(on_end))](
-                                                  const Response& response) { on_end(response.error); });
+  SendCreation(nodes_.get(), command, 1, internal::GuardCallback(std::move(on_end)));
 }
 
 void Client::RunConsumer(std::string_view name, MemberOptions options, ConsumerFunction function, EndCallback on_end) {

@@ -48,7 +48,7 @@ void FetchPage(NodeSet& nodes, const Command& command, Page (*decode)(std::vecto
   on_error = internal::GuardCallback(std::move(on_error));
   if (std::optional<Error> error = nodes.CheckProcess()) return on_error(*error);
   on_page = internal::GuardCallback(std::move(on_page), on_error);
-  nodes.CallSlowCommand(command, [decode, on_page, on_error](internal::Response response) {
+  nodes.CallArchive(command, [decode, on_page, on_error](internal::Response response) {
     if (response.error) return on_error(std::move(*response.error));
     try {
       on_page(decode(response.reply.elements));

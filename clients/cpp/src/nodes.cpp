@@ -80,6 +80,16 @@ void NodeSet::Call(Command command, ResponseCallback on_response) {
   Start(std::move(command), false, kFirstAttemptTimeout, kCallTimeout, std::move(on_response));
 }
 
+void NodeSet::CallArchive(Command command, ResponseCallback on_response) {
+  if (node_count_ == 1) return Call(std::move(command), std::move(on_response));
+  // This leaves a silent node in time.
+  Call(Command().Add("SEQKV.NEWID"),
+       [this, command = std::move(command), on_response = std::move(on_response)](Response response) {
+         if (response.error) return on_response(std::move(response));
+         Start(command, false, kCallTimeout, kCallTimeout, on_response);
+       });
+}
+
 void NodeSet::CallSlowCommand(Command command, ResponseCallback on_response) {
   Start(std::move(command), false, kSlowAttemptTimeout, kCallTimeout, std::move(on_response));
 }

@@ -25,6 +25,8 @@ class NodeSet {
   void CallThroughOutage(Command command, ResponseCallback on_response);
   // Is like Call for a command that a healthy node can take 1.5 s to answer.
   void CallSlowCommand(Command command, ResponseCallback on_response);
+  // Is like Call for a command that a healthy node can take the whole 5 s to answer.
+  void CallArchive(Command command, ResponseCallback on_response);
   // Reads no keys and waits for the response, for up to 5 s. It has its own thread and connections, because its caller
   // can be the transport's thread, or hold a lock that a callback needs.
   Response WaitForCurrentVersion();

@@ -140,8 +140,7 @@ namespace Seqkv
         /// </summary>
         public async Task CreateConsumerAsync(
             string name, ConsumerOptions options, CancellationToken cancellation = default) =>
-            (await nodes.CallAsync(options.BuildCommand(name), cancellation,
-                minTimeoutSeconds: NodeSet.SlowAttemptTimeoutSeconds).ConfigureAwait(false)).GetReplyOrThrow();
+            await Consumer.SendCreationAsync(nodes, options.BuildCommand(name), cancellation).ConfigureAwait(false);
 
         /// <summary>
         /// Makes the caller a member of a consumer until it is canceled or function throws. The members divide the keys

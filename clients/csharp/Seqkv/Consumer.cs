@@ -39,6 +39,24 @@ namespace Seqkv
     /// <summary>The node divides the keys and tracks the position.</summary>
     internal static class Consumer
     {
+        // A creation needs another ID only after an abort or a concurrent deletion.
+        private const int MaxCreationIds = 4;
+
+        /// <summary>The ID keeps a delayed attempt from creating the consumer again after its deletion.</summary>
+        public static async Task SendCreationAsync(NodeSet nodes, Command command, CancellationToken cancellation)
+        {
+            for (int idCount = 1; ; idCount++)
+            {
+                string id = (await nodes.CallAsync(new Command().Add("SEQKV.NEWID"), cancellation)
+                    .ConfigureAwait(false)).GetReplyOrThrow().Text;
+                Response response = await nodes.CallAsync(new Command().Add(command).Add("ID").Add(id), cancellation,
+                    minTimeoutSeconds: NodeSet.SlowAttemptTimeoutSeconds).ConfigureAwait(false);
+                if (response.Error?.Reason == "ID_REUSED" && idCount < MaxCreationIds) continue;
+                response.GetReplyOrThrow();
+                return;
+            }
+        }
+
         public static async Task RunMemberAsync(
             Client client, NodeSet nodes, string name, Func<Transaction, IReadOnlyList<WatchEvent>, Task> function,
             MemberOptions options, CancellationToken cancellation)

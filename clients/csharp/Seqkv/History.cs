@@ -100,9 +100,15 @@ namespace Seqkv
     {
         public static async Task<Reply> FetchPageAsync(NodeSet nodes, Command command, CancellationToken cancellation)
         {
-            Response response = await nodes
-                .CallAsync(command, cancellation, minTimeoutSeconds: NodeSet.SlowAttemptTimeoutSeconds)
-                .ConfigureAwait(false);
+            // A healthy node can take the whole timeout for command, so another one leaves a silent node in time.
+            Response response = nodes.EndpointCount == 1
+                ? default
+                : await nodes.CallAsync(new Command().Add("SEQKV.NEWID"), cancellation).ConfigureAwait(false);
+            if (response.Error == null)
+            {
+                response = await nodes.CallAsync(command, cancellation, minTimeoutSeconds: NodeSet.CallTimeoutSeconds)
+                    .ConfigureAwait(false);
+            }
             cancellation.ThrowIfCancellationRequested();
             return response.GetReplyOrThrow();
         }

@@ -180,6 +180,22 @@ class MisuseTest(unittest.TestCase):
         with mock.patch.object(seqkv.Transaction, "_write", write_and_pause), self.assertRaises(seqkv.OutcomeError):
             self.client.run_transaction(start_withdrawal)
 
+    def test_consumer_function_gets_unmodified_events_after_a_conflict(self) -> None:
+        self.client.create_consumer("popping", "popped/")
+        self.put_own_name("popped/key")
+        stop = threading.Event()
+
+        def pop_events(tx: seqkv.Transaction, events: list[seqkv.Event]) -> None:
+            tx.get("pop-conflict")
+            while events:
+                tx.add("pop-count", len(events.pop().changes))
+            if not stop.is_set():
+                self.put_own_name("pop-conflict")
+                stop.set()
+
+        self.client.run_consumer("popping", pop_events, stop=stop)
+        self.assertEqual(b"1", self.get_value("pop-count"))
+
     def test_errors_can_be_pickled(self) -> None:
         with self.assertRaises(seqkv.OutcomeError) as failure:
             self.client.run_transaction(lambda tx: tx.require_exists("absent"))

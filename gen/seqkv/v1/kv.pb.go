@@ -3024,8 +3024,10 @@ type CreateConsumerRequest struct {
 	AfterVersion *uint64 `protobuf:"varint,3,opt,name=after_version,json=afterVersion,proto3,oneof" json:"after_version,omitempty"`
 	// Set Change.previous.
 	PreviousValues bool `protobuf:"varint,4,opt,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in DeleteConsumerRequest.
+	TransactionId string `protobuf:"bytes,5,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateConsumerRequest) Reset() {
@@ -3086,6 +3088,13 @@ func (x *CreateConsumerRequest) GetPreviousValues() bool {
 	return false
 }
 
+func (x *CreateConsumerRequest) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
 type CreateConsumerResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3123,8 +3132,11 @@ func (*CreateConsumerResponse) Descriptor() ([]byte, []int) {
 }
 
 type DeleteConsumerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// An optional UUIDv7. Send the same one with each repetition of a request, so that a delayed one has no effect after
+	// another has succeeded. After ID_REUSED, repeat the request with a new one.
+	TransactionId string `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3162,6 +3174,13 @@ func (*DeleteConsumerRequest) Descriptor() ([]byte, []int) {
 func (x *DeleteConsumerRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *DeleteConsumerRequest) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
 	}
 	return ""
 }
@@ -4920,16 +4939,18 @@ const file_seqkv_v1_kv_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12;\n" +
 	"\vexpire_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"expireTime\"\xa8\x01\n" +
+	"expireTime\"\xcf\x01\n" +
 	"\x15CreateConsumerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12(\n" +
 	"\rafter_version\x18\x03 \x01(\x04H\x00R\fafterVersion\x88\x01\x01\x12'\n" +
-	"\x0fprevious_values\x18\x04 \x01(\bR\x0epreviousValuesB\x10\n" +
+	"\x0fprevious_values\x18\x04 \x01(\bR\x0epreviousValues\x12%\n" +
+	"\x0etransaction_id\x18\x05 \x01(\tR\rtransactionIdB\x10\n" +
 	"\x0e_after_version\"\x18\n" +
-	"\x16CreateConsumerResponse\"+\n" +
+	"\x16CreateConsumerResponse\"R\n" +
 	"\x15DeleteConsumerRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x18\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\"\x18\n" +
 	"\x16DeleteConsumerResponse\"*\n" +
 	"\x14ListConsumersRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"I\n" +

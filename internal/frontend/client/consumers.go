@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	seqkvv1 "github.com/seqkv/seqkv/gen/seqkv/v1"
 	"github.com/seqkv/seqkv/internal/frontend"
@@ -9,13 +10,30 @@ import (
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
+// maxConsumerCallIDs limits the IDs of one call. It needs another only after an abort or a concurrent deletion.
+const maxConsumerCallIDs = 4
+
+// callWithNewID repeats send with a new transaction ID while that has been decided without effect.
+func (c *Client) callWithNewID(send func(id string) error) (err error) {
+	for range maxConsumerCallIDs {
+		if err = send(c.NewID().String()); !errors.Is(err, txn.ErrIDReused) {
+			return err
+		}
+	}
+	return txn.ErrUnavailable.Withf("%d transactions were aborted", maxConsumerCallIDs)
+}
+
 // CreateConsumer calls KVService.CreateConsumer.
 func (c *Client) CreateConsumer(ctx context.Context, config txn.ConsumerConfig) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
-	_, err := call[seqkvv1.CreateConsumerResponse](ctx, c, frontend.MethodCreateConsumer, convert.EncodeConsumerConfig(config))
-	return err
+	return c.callWithNewID(func(id string) error {
+		request := convert.EncodeConsumerConfig(config)
+		request.TransactionId = id
+		_, err := call[seqkvv1.CreateConsumerResponse](ctx, c, frontend.MethodCreateConsumer, request)
+		return err
+	})
 }
 
 // DeleteConsumer calls KVService.DeleteConsumer.
@@ -23,8 +41,11 @@ func (c *Client) DeleteConsumer(ctx context.Context, name string) error {
 	if err := txn.ValidateConsumerName("name", name); err != nil {
 		return err
 	}
-	_, err := call[seqkvv1.DeleteConsumerResponse](ctx, c, frontend.MethodDeleteConsumer, &seqkvv1.DeleteConsumerRequest{Name: name})
-	return err
+	return c.callWithNewID(func(id string) error {
+		request := &seqkvv1.DeleteConsumerRequest{Name: name, TransactionId: id}
+		_, err := call[seqkvv1.DeleteConsumerResponse](ctx, c, frontend.MethodDeleteConsumer, request)
+		return err
+	})
 }
 
 // ListConsumers calls KVService.ListConsumers.

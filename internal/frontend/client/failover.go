@@ -27,6 +27,8 @@ const (
 	// snapshotAttemptTimeout replaces it for CreateSnapshot. Each resend can create another snapshot, which counts
 	// toward the limit until it expires.
 	snapshotAttemptTimeout = 3 * time.Second
+	// livenessTimeout is the silence after which a call of the archive, which can take its whole timeout, leaves a node.
+	livenessTimeout = 3 * firstAttemptTimeout
 	// dialRetryTimeout is how long Dial retries endpoints that all fail at once.
 	dialRetryTimeout = time.Second
 	// maxRetryDelay limits the pause after every endpoint has failed.
@@ -74,6 +76,18 @@ func (c *Client) leaveEndpointIfFailed(index int64) {
 			c.leaveEndpoint(index)
 		}
 	}()
+}
+
+// cancelIfSilent probes the endpoint with index until ctx ends, and calls cancel if a probe times out. A probe needs no
+// store, like the calls of the archive.
+func (c *Client) cancelIfSilent(ctx context.Context, index int64, cancel context.CancelFunc) {
+	for wakeup.Sleep(ctx, firstAttemptTimeout) {
+		err := c.links[index].Call(ctx, c.activities[index].NewDeadline(livenessTimeout, callTimeout), frontend.MethodNewTransactionID,
+			&seqkvv1.NewTransactionIDRequest{}, &seqkvv1.NewTransactionIDResponse{})
+		if errors.Is(err, txn.ErrDeadlineExceeded) {
+			cancel()
+		}
+	}
 }
 
 // isEndpointFailure reports whether another endpoint may succeed after failure.
@@ -124,6 +138,12 @@ func runAttempt[Response any, ResponsePointer messagePointer[Response]](
 	if len(c.links) > 1 {
 		hedges = &hedger[Response, ResponsePointer]{client: c, method: method, request: request, attemptIndex: index}
 		deadline.Hedger = hedges
+		if method == frontend.MethodHistory || method == frontend.MethodScanAsOf {
+			attemptContext, cancel := context.WithCancel(ctx)
+			defer cancel()
+			go c.cancelIfSilent(attemptContext, index, cancel)
+			ctx = attemptContext
+		}
 	}
 	response = new(Response)
 	if err = c.links[index].Call(ctx, deadline, method, request, ResponsePointer(response)); err == nil {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,4 +60,47 @@ func TestTimeoutOfAShortLastAttemptKeepsTheEarlierError(t *testing.T) {
 			})
 		})
 	}
+}
+
+// archiveLink answers History after delay. If isPaused, it answers nothing.
+type archiveLink struct {
+	isPaused   *atomic.Bool
+	delay      time.Duration
+	endVersion uint64
+}
+
+func (l archiveLink) Close() {}
+
+func (l archiveLink) Call(ctx context.Context, deadline frontend.Deadline, _ frontend.Method, _, response convert.Message) error {
+	var answers <-chan time.Time
+	if message, isID := response.(*seqkvv1.NewTransactionIDResponse); isID {
+		message.TransactionId, answers = txn.NewID(time.Now().UnixMicro()).String(), time.After(0)
+	} else {
+		response.(*seqkvv1.HistoryResponse).EndVersion, answers = l.endVersion, time.After(l.delay)
+	}
+	if l.isPaused.Load() {
+		answers = nil
+	}
+	_, err := frontend.Wait(ctx, deadline, time.NewTimer(0), answers)
+	return err
+}
+
+func TestHistoryWaitsForASlowNodeAndLeavesAPausedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		links := map[string]archiveLink{
+			"127.0.0.1:1": {isPaused: new(atomic.Bool), delay: 4500 * time.Millisecond, endVersion: 1},
+			"127.0.0.1:2": {isPaused: new(atomic.Bool), endVersion: 2},
+		}
+		client, err := Dial(t.Context(), Config{
+			Endpoints: []string{"127.0.0.1:1", "127.0.0.1:2"}, NewLink: func(address string, _ Config) Link { return links[address] },
+		})
+		require.NoError(t, err)
+		defer client.Close()
+		for _, expected := range []uint64{1, 2} {
+			page, err := client.ReadHistory(t.Context(), txn.HistoryRequest{})
+			require.NoError(t, err)
+			require.Equal(t, expected, page.EndVersion)
+			links["127.0.0.1:1"].isPaused.Store(true)
+		}
+	})
 }

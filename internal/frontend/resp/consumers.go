@@ -19,10 +19,19 @@ func (p *statementParser) parseOptions(expected string, parse func(name string) 
 	return p.err
 }
 
-// serveCreateConsumer serves "SEQKV.CREATECONSUMER name [PREFIX prefix] [AFTER version] [WITHPREVIOUS]".
+// takeConsumerCallID adds the operand of the option ID to ctx.
+func (p *statementParser) takeConsumerCallID(ctx context.Context) context.Context {
+	id, err := txn.ParseID(string(p.takeBytes()))
+	if p.err == nil {
+		p.err = err
+	}
+	return txn.WithConsumerCallID(ctx, id)
+}
+
+// serveCreateConsumer serves "SEQKV.CREATECONSUMER name [PREFIX prefix] [AFTER version] [WITHPREVIOUS] [ID id]".
 func serveCreateConsumer(ctx context.Context, session *frontend.Session, arguments [][]byte, reply *encoder) error {
 	config, parser := txn.ConsumerConfig{Name: string(arguments[0])}, statementParser{arguments: arguments[1:]}
-	err := parser.parseOptions("PREFIX, AFTER or WITHPREVIOUS", func(name string) bool {
+	err := parser.parseOptions("PREFIX, AFTER, WITHPREVIOUS or ID", func(name string) bool {
 		switch name {
 		case "PREFIX":
 			config.Prefix = parser.takeBytes()
@@ -30,6 +39,8 @@ func serveCreateConsumer(ctx context.Context, session *frontend.Session, argumen
 			config.AfterVersion, config.HasAfterVersion = parser.takeUnsigned(), true
 		case "WITHPREVIOUS":
 			config.PreviousValues = true
+		case "ID":
+			ctx = parser.takeConsumerCallID(ctx)
 		default:
 			return false
 		}
@@ -44,9 +55,18 @@ func serveCreateConsumer(ctx context.Context, session *frontend.Session, argumen
 	return err
 }
 
-// serveDeleteConsumer serves "SEQKV.DELETECONSUMER name".
+// serveDeleteConsumer serves "SEQKV.DELETECONSUMER name [ID id]".
 func serveDeleteConsumer(ctx context.Context, session *frontend.Session, arguments [][]byte, reply *encoder) error {
-	err := session.DeleteConsumer(ctx, string(arguments[0]))
+	parser := statementParser{arguments: arguments[1:]}
+	err := parser.parseOptions("ID", func(name string) bool {
+		if name == "ID" {
+			ctx = parser.takeConsumerCallID(ctx)
+		}
+		return name == "ID"
+	})
+	if err == nil {
+		err = session.DeleteConsumer(ctx, string(arguments[0]))
+	}
 	if err == nil {
 		reply.writeStatus("OK")
 	}

@@ -60,7 +60,7 @@ var commandSpecs = addOperationSpecs(map[string]*commandSpec{
 	"SEQKV.NEWID":         {serveNative: serveNewID},
 
 	"SEQKV.CREATECONSUMER": {minArguments: 1, maxArguments: unlimited, serveNative: serveCreateConsumer},
-	"SEQKV.DELETECONSUMER": {minArguments: 1, maxArguments: 1, serveNative: serveDeleteConsumer},
+	"SEQKV.DELETECONSUMER": {minArguments: 1, maxArguments: 3, serveNative: serveDeleteConsumer},
 	"SEQKV.CONSUME":        {minArguments: 2, maxArguments: unlimited, serveNative: serveConsume},
 
 	"SEQKV.HISTORY":  {maxArguments: unlimited, serveNative: serveHistory},

@@ -162,7 +162,7 @@ func startUpdate(leaseLink *link, update *pb.Update, answers chan<- *pb.UpdateRe
 
 func isDefinite(err error) bool {
 	return err == nil || errors.Is(err, txn.ErrFenced) || errors.Is(err, txn.ErrIncompatible) ||
-		errors.Is(err, txn.ErrMalformed) || errors.Is(err, txn.ErrPermissionDenied)
+		errors.Is(err, txn.ErrMalformed) || errors.Is(err, txn.ErrPermissionDenied) || errors.Is(err, txn.ErrInvalidArgument)
 }
 
 func (l *Log) getLeaseLink(ctx context.Context, address string) (*link, error) {

@@ -8,10 +8,10 @@ import uuid
 from collections.abc import Callable, Iterator, Sequence
 
 from ._connection import Argument
-from ._consumer import ConsumerFunction, run_member
+from ._consumer import ConsumerFunction, run_member, send_creation
 from ._floor import VersionFloor
 from ._history import HistoryPage, read_history_page, scan_past_rows
-from ._nodes import SLOW_ATTEMPT_TIMEOUT, Node, NodeSet
+from ._nodes import Node, NodeSet
 from ._snapshot import Snapshot
 from ._transaction import Transaction, convert_to_milliseconds
 from ._types import Item, Outcome, OutcomeError, Status, decode_outcome
@@ -201,7 +201,7 @@ class Client:
             command += ["AFTER", after_version]
         if previous_values:
             command.append("WITHPREVIOUS")
-        self._nodes.call(command, min_attempt_timeout=SLOW_ATTEMPT_TIMEOUT)
+        send_creation(self._nodes, command)
 
     def run_consumer(
         self,

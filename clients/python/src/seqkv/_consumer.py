@@ -12,24 +12,37 @@ from ._watch import RETRY_DELAY, Event, decode_event
 
 # The stored position resolves an unknown outcome.
 RETRY_REASONS = OUTAGE_REASONS | {"CONFLICT", "ABORTED"}
+# A creation needs another ID only after an abort or a concurrent deletion.
+MAX_CREATION_IDS = 4
 
 ConsumerFunction = Callable[[Transaction, list[Event]], object]
 TransactionRunner = Callable[[Callable[[Transaction], object]], object]
+
+
+def send_creation(nodes: NodeSet, command: list[Argument]) -> None:
+    """The ID keeps a delayed attempt from creating the consumer again after its deletion."""
+    for id_count in range(1, MAX_CREATION_IDS + 1):
+        try:
+            nodes.call([*command, "ID", nodes.call(["SEQKV.NEWID"])], min_attempt_timeout=SLOW_ATTEMPT_TIMEOUT)
+            return
+        except Error as error:
+            if error.reason != "ID_REUSED" or id_count == MAX_CREATION_IDS:
+                raise
 
 
 def consume_once(
     nodes: NodeSet, command: list[Argument], function: ConsumerFunction, run_transaction: TransactionRunner
 ) -> None:
     replies, key, version, value = nodes.call(command, min_attempt_timeout=SLOW_ATTEMPT_TIMEOUT)[:4]
-    events = list(map(decode_event, replies))
 
     def run_attempt(transaction: Transaction) -> None:
-        check_finished(function(transaction, events))
+        # An earlier attempt may have modified its events.
+        check_finished(function(transaction, list(map(decode_event, replies))))
         transaction.require_version(key, version)
         transaction.put(key, value)
 
     try:
-        if events:
+        if replies:
             run_transaction(run_attempt)
     except OutcomeError as error:
         if all(failure.key != key for failure in error.outcome.failures):

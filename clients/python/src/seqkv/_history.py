@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from ._connection import Argument
-from ._nodes import SLOW_ATTEMPT_TIMEOUT, NodeSet
+from ._nodes import NodeSet
 from ._types import Item
 from ._watch import Event, decode_event
 
@@ -44,7 +44,7 @@ def decode_entry(reply: Any) -> HistoryEntry:
 
 
 def read_history_page(nodes: NodeSet, options: list[Argument]) -> HistoryPage:
-    reply = nodes.call(["SEQKV.HISTORY", *options], min_attempt_timeout=SLOW_ATTEMPT_TIMEOUT)
+    reply = nodes.call_archive(["SEQKV.HISTORY", *options])
     return HistoryPage(list(map(decode_entry, reply[0])), *reply[1:8])
 
 
@@ -52,5 +52,5 @@ def scan_past_rows(nodes: NodeSet, options: list[Argument]) -> Iterator[Item]:
     continue_key: bytes | None = b""
     while continue_key is not None:
         command: list[Argument] = ["SEQKV.SCANASOF", *options, "CONTINUE", continue_key]
-        rows, continue_key = nodes.call(command, min_attempt_timeout=SLOW_ATTEMPT_TIMEOUT)[1:3]
+        rows, continue_key = nodes.call_archive(command)[1:3]
         yield from (Item(*row[:4]) for row in rows)

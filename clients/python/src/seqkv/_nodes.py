@@ -140,6 +140,13 @@ class NodeSet:
         """Is like `call`, but lasts longer and also retries refusals. It is for commands whose failure is costly."""
         return self.call(arguments, OUTAGE_TIMEOUT, OUTAGE_REASONS)
 
+    def call_archive(self, arguments: Sequence[Argument]) -> Any:
+        """Is like `call` for a command that a healthy node can take the whole timeout to answer."""
+        if len(self.nodes) > 1:
+            # This leaves a silent node in time.
+            self.call(["SEQKV.NEWID"])
+        return self.call(arguments, min_attempt_timeout=CALL_TIMEOUT)
+
     def call(
         self,
         arguments: Sequence[Argument],
