@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -81,4 +82,18 @@ func TestLowestSinceSelectsEveryCommit(t *testing.T) {
 	entries, err := readAllEntries(t, m.objects, txn.HistoryRequest{Since: math.MinInt64})
 	require.NoError(t, err)
 	require.Len(t, entries, len(m.events))
+}
+
+// The first base of a cluster without a batch has no time.
+func TestScanAwaitsTheFirstCommitOfANewCluster(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		m := &modelArchive{repository: &repository{objects: openDirectory(t), clusterID: modelClusterID}, t: t}
+		require.NoError(t, m.claimDestination(t.Context()))
+		m.addBase(false)
+		startTime := time.Now()
+		_, err := NewReader(m.objects).ScanAsOf(t.Context(), modelClusterID, txn.ScanAsOfRequest{Version: 1, HasVersion: true})
+		require.ErrorIs(t, err, txn.ErrSnapshotUnknown)
+		require.GreaterOrEqual(t, time.Since(startTime), maxArchiveWait)
+	})
 }

@@ -58,8 +58,9 @@ func (r *Reader) openQueryAt(ctx context.Context, clusterID string, request txn.
 				err = txn.ErrHistoryTruncated.Withf("the archive lacks versions %d to %d", version+1, maxVersion)
 			}
 			return q, version, err
-		case time.Since(startTime) > maxArchiveWait || time.Since(time.UnixMicro(q.end.Time)) > MaxLag ||
-			request.Time-q.end.Time > MaxLag.Microseconds():
+		// The first base of a cluster without a batch has no time.
+		case time.Since(startTime) > maxArchiveWait, q.end.Time != 0 &&
+			(time.Since(time.UnixMicro(q.end.Time)) > MaxLag || request.Time-q.end.Time > MaxLag.Microseconds()):
 			return nil, 0, txn.ErrSnapshotUnknown.Withf("the archive has reached only %s", q.end)
 		case !wakeup.Sleep(ctx, archivePollInterval):
 			return nil, 0, ctx.Err()
