@@ -50,7 +50,7 @@ func (n *pausingArchiveNode) ScanAsOf(context.Context, txn.ScanAsOfRequest) (*tx
 	if n.isPaused.Swap(true) {
 		<-n.ctx.Done()
 	}
-	return &txn.ScanAsOfResponse{}, nil
+	return &txn.ScanAsOfResponse{Version: 1}, nil
 }
 
 // waitForArchiveFailure runs the calls of the history with new clients until one ends with expected, because a busy machine
