@@ -14,6 +14,9 @@ type Operator = admin.Operator
 // Progress is the work that separates a cluster from its topology.
 type Progress = topology.Progress
 
+// Difference is a key whose rows differ between the copies of its shard.
+type Difference = admin.Difference
+
 // NewOperator returns an Operator that uses the first of addresses that accepts a connection.
 func NewOperator(endpoint *wire.Endpoint, addresses []string) *Operator {
 	return admin.NewOperator(endpoint, addresses)
@@ -27,6 +30,11 @@ func ComputeProgress(description *clusterpb.Description) Progress {
 // ComputeBalancing returns the work that automatic placement has not assigned yet. It requires that description has a topology.
 func ComputeBalancing(description *clusterpb.Description) Progress {
 	return topology.ComputeBalancing(description)
+}
+
+// ListOmittedProcesses returns the stores to which the rebalance that committed layout could not give their share.
+func ListOmittedProcesses(layout *clusterpb.Topology) []string {
+	return topology.ListOmittedProcesses(layout)
 }
 
 // GetZoneWarnings describes how the loss of a zone can be worse than that of one store. It requires that description
