@@ -6,12 +6,10 @@ Found by an independent model-run test.
 
 **Cause.** The archiver repeated the write without a limit and kept renewing its pins. The stores exempted the pins of all copies from the disk limit of long snapshots, so that a full disk could be backed up.
 
-**Fix.** The archiver closes its snapshot after 20 s of failures, and continues with another. The stores do not rely on that: they drop any pin whose cost threatens commits, by the rules in `docs/internals/storage.md`. A pin on a disk that is full anyway stays, unless it keeps deleted rows.
+**Fix.** The archiver closes its snapshot after 20 s of failures, and continues with another. The stores do not rely on that: they drop any pin whose cost threatens commits, by the rules in `docs/internals/storage.md`. A pin on a disk that is full anyway stays, unless it keeps deleted rows. The single stream of a backup before cluster version 6 ends by the same rules.
 
 **Rejected.** Half of the free space, the limit of long snapshots, can be below the reserve, so commits would stop first.
 
-**Limit.** Before cluster version 6, a backup is one stream without a pin, and these rules do not apply to it.
-
-**Tests.** `TestSnapshotOfCopyLeavesDiskSpaceToCommits`, `TestPinEndsBeforeCommitsAreRefused`, `TestPinOnFullDiskEndsIfItKeepsDeletedRows` and `TestBaseKeepsItsSnapshotOnlyThroughAShortOutage`. The third failed at first, because Pebble estimates single deletes at half of their size.
+**Tests.** `TestSnapshotOfCopyLeavesDiskSpaceToCommits`, `TestPinEndsBeforeCommitsAreRefused`, `TestPinOnFullDiskEndsIfItKeepsDeletedRows`, `TestStalledStreamOfBackupEndsOnceCommitsFillTheDisk` and `TestBaseKeepsItsSnapshotOnlyThroughAShortOutage`. The third failed at first, because Pebble estimates single deletes at half of their size.
 
 **Cost.** A backup can fail on an almost full cluster under writes. An outage of the destination costs each store a checkpoint every 20 s.

@@ -45,13 +45,13 @@ func (m *Manager) ServeExport(conn *wire.Conn, frame wire.Frame) error {
 		return conn.WaitWritable(data.ctx)
 	}
 	if request.Kind == clusterpb.ExportRequest_KIND_SNAPSHOT {
-		return data.exportSnapshot(&request, send)
+		return data.exportSnapshot(&request, send, conn.Close)
 	}
 	return data.exportPages(&request, send)
 }
 
-// exportSnapshot sends an empty dump once the snapshot is pinned, and then its content.
-func (d *Store) exportSnapshot(request *clusterpb.ExportRequest, send func(*pb.Dump) error) error {
+// exportSnapshot sends an empty dump once the snapshot is pinned, and then its content. abort makes send fail.
+func (d *Store) exportSnapshot(request *clusterpb.ExportRequest, send func(*pb.Dump) error, abort func()) error {
 	copies, loss := d.loadCopies()
 	before := topology.FindExtent(copies.served, request.Extent)
 	if before == nil || before.FromSequence > request.Sequence {
@@ -65,6 +65,7 @@ func (d *Store) exportSnapshot(request *clusterpb.ExportRequest, send func(*pb.D
 		return err
 	}
 	defer export.Close()
+	defer d.watchExportSpace(export, abort)()
 	if !d.copies.Load().hasKept(copies, topology.ExtentSet{request.Extent}) {
 		return errNotHeld
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -11,8 +12,10 @@ import (
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/store"
+	"github.com/seqkv/seqkv/internal/store/bundled/clusterpb"
 	"github.com/seqkv/seqkv/internal/store/bundled/datadir"
 	"github.com/seqkv/seqkv/internal/store/bundled/storage/engine"
+	"github.com/seqkv/seqkv/internal/store/bundled/topology"
 	"github.com/seqkv/seqkv/internal/txn"
 )
 
@@ -98,4 +101,27 @@ func TestErasureEndsPinThatHidesStagedRows(t *testing.T) {
 	require.NotNil(t, p.export)
 	p.releaseIfErased(t.Context(), store.Erasure{Version: 5, Ranges: []txn.Range{txn.PrefixRange([]byte("c"))}})
 	require.Nil(t, p.export)
+}
+
+// fullFS reports no free space.
+type fullFS struct{ vfs.FS }
+
+func (fullFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{}, nil }
+
+func TestStalledStreamOfBackupEndsOnceCommitsFillTheDisk(t *testing.T) {
+	directory, _, err := datadir.Open(fullFS{vfs.NewMem()}, "data", "store")
+	require.NoError(t, err)
+	defer directory.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	storage, request := openPinnableEngine(t), &clusterpb.ExportRequest{Extent: &clusterpb.Extent{}}
+	source := &Store{config: &Config{Directory: directory}, engine: storage, ctx: ctx}
+	source.copies.Store(newCopySet(topology.ExtentSet{request.Extent}))
+	err = source.exportSnapshot(request, func(*pb.Dump) error {
+		applyNextBatch(t, storage, nil, store.Write{Kind: txn.MutationPut, Key: []byte("a")})
+		directory.MeasureUsage()
+		<-ctx.Done()
+		return ctx.Err()
+	}, cancel)
+	require.ErrorIs(t, err, context.Canceled)
 }
