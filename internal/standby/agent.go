@@ -2,6 +2,7 @@ package standby
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -58,6 +59,8 @@ type duty struct {
 	isFollowing, isInforming, isWarming, isLeader bool
 	term                                          uint64
 	partitionCount                                int
+	// recoveryVersion is Recovery.BaseVersion, if the role must be confirmed by the peer.
+	recoveryVersion uint64
 }
 
 // NewAgent returns an idle Agent. The caller must call Close.
@@ -95,6 +98,9 @@ func (a *Agent) ObserveView(view *pb.View) {
 		} else if next.isInforming {
 			a.tasks.Go(func() { a.repeatTask(ctx, "inform the former primary", a.informPredecessors) })
 		}
+		if next.recoveryVersion != 0 {
+			a.tasks.Go(func() { a.confirmRecoveredRole(ctx) })
+		}
 		if cache, hasCache := a.config.Log.(rowCache); hasCache && next.isWarming {
 			a.tasks.Go(func() { a.warmCache(ctx, cache) })
 		}
@@ -111,9 +117,9 @@ func (a *Agent) selectDuty(view *pb.View) duty {
 			term: replication.Term, partitionCount: len(view.LeaderAddresses),
 		}
 	case replication.Role == pb.Replication_ROLE_PRIMARY && len(listSuccessions(replication)) > 0:
-		return duty{isInforming: true, term: replication.Term}
+		return duty{isInforming: true, term: replication.Term, recoveryVersion: getUnconfirmedRecovery(view.State)}
 	}
-	return duty{}
+	return duty{recoveryVersion: getUnconfirmedRecovery(view.State)}
 }
 
 // repeatTask runs task again and again until ctx ends.
@@ -174,7 +180,14 @@ func (a *Agent) informPredecessors(ctx context.Context) error {
 			return endSuccession(ctx, a.local, predecessor.Cluster, replication.Term, succession)
 		})
 	}
-	return calls.Wait()
+	err := calls.Wait()
+	if errors.Is(err, errNotDeposed) {
+		// Each attempt is a record in the log and in the audit log of a cluster that serves.
+		slog.Error("two clusters may take commits", "error", err)
+		wakeup.Sleep(ctx, timing.LogInterval)
+		return nil
+	}
+	return err
 }
 
 // Close stops the work of a.

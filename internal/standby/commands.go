@@ -19,6 +19,9 @@ import (
 // maxSwitchLag is the time within which a standby must apply a batch of the primary before that is fenced.
 const maxSwitchLag = timing.AttemptTimeout
 
+var errNotDeposed = errors.New("it has removed this standby or has been promoted itself, so it is not deposed and may take " +
+	"commits; stop the stores of one of the two clusters")
+
 // ConnectToPeer connects to the other cluster in state, which is that of c.
 func (c *Connection) ConnectToPeer(ctx context.Context, state *pb.State) (*Connection, error) {
 	peer := state.GetReplication().GetPeer()
@@ -43,7 +46,7 @@ type StartOptions struct {
 }
 
 // Start makes standby, a new cluster, copy and follow primary. The stores of standby do that by themselves afterwards.
-// A repetition changes nothing.
+// A repetition only updates the addresses of primary.
 func Start(ctx context.Context, standby, primary *Connection, options StartOptions) error {
 	standbyPeer, primaryPeer := standby.describe(), primary.describe()
 	if standbyPeer.ClusterId == primaryPeer.ClusterId {
@@ -67,6 +70,8 @@ func Start(ctx context.Context, standby, primary *Connection, options StartOptio
 		replication.Peer.ClusterId != primaryPeer.ClusterId) {
 		return txn.ErrInvalidArgument.Withf("a standby must be a new cluster, but %q has been used and is at version %d",
 			standbyPeer.ClusterId, state.Version)
+	} else if err := checkEqualRetention(standby.Client.GetView(), primary.Client.GetView()); isNew && err != nil {
+		return err
 	}
 	primaryState, err := primary.FetchState(ctx)
 	if err != nil {
@@ -93,6 +98,16 @@ func Start(ctx context.Context, standby, primary *Connection, options StartOptio
 		return errors.Join(err, detachErr)
 	}
 	return err
+}
+
+// checkEqualRetention refuses a standby that would keep outcomes for another time than its primary, once it has taken over.
+func checkEqualRetention(standby, primary *pb.View) error {
+	if standby.OutcomeRetention != primary.OutcomeRetention {
+		return txn.ErrInvalidArgument.Withf("--outcome-retention is %s on the standby and %s on the primary, expected equal "+
+			"values; restart the stores of the standby with that of the primary",
+			time.Duration(standby.OutcomeRetention)*time.Microsecond, time.Duration(primary.OutcomeRetention)*time.Microsecond)
+	}
+	return nil
 }
 
 func checkCanAttach(primary *pb.State, standbyID string) error {
@@ -245,14 +260,19 @@ func listSuccessions(replication *pb.Replication) []*pb.Succession {
 	return append([]*pb.Succession{replication.Succession}, replication.Inherited...)
 }
 
-// endSuccession tells predecessor of succession, and that primary is the primary of term.
+// endSuccession tells predecessor of succession, and that primary is the primary of term. It returns errNotDeposed, and
+// keeps succession, if predecessor ignores a promotion.
 func endSuccession(ctx context.Context, primary, predecessor Cluster, term uint64, succession *pb.Succession) error {
-	if _, err := predecessor.sendUpdate(ctx, 0, &pb.ReplicationUpdate{
+	state, err := predecessor.sendUpdate(ctx, 0, &pb.ReplicationUpdate{
 		Action: pb.ReplicationUpdate_ACTION_YIELD, Term: term, Peer: primary.describe(), Succession: succession,
-	}); err != nil {
+	})
+	if err != nil {
 		return err
+	} else if succession.IsPromotion && state.Replication.GetRole() != pb.Replication_ROLE_DEPOSED {
+		return fmt.Errorf("cluster %q, with the role %s in term %d: %w", succession.Predecessor.GetClusterId(),
+			NewStatus(state, 0).Role, state.Replication.GetTerm(), errNotDeposed)
 	}
-	_, err := primary.sendUpdate(ctx, 0, &pb.ReplicationUpdate{
+	_, err = primary.sendUpdate(ctx, 0, &pb.ReplicationUpdate{
 		Action: pb.ReplicationUpdate_ACTION_END_SUCCESSION, Term: term, Peer: succession.Predecessor,
 	})
 	return err

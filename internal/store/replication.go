@@ -125,7 +125,7 @@ func (c *roleChange) apply() bool {
 		if !c.hasRole(pb.Replication_ROLE_STANDBY) {
 			return false
 		}
-		next.Fallback = nil
+		next.Peer, next.Fallback = request.Peer, nil
 	case pb.ReplicationUpdate_ACTION_TAKE_OVER:
 		return c.takeOver()
 	case pb.ReplicationUpdate_ACTION_YIELD:
@@ -217,7 +217,12 @@ func (c *roleChange) forgetPredecessors(isSelected func(*pb.PeerCluster) bool) {
 
 func (c *roleChange) beginCopy() bool {
 	if !IsUnused(c.state) {
-		return c.hasRole(pb.Replication_ROLE_STANDBY)
+		if !c.hasRole(pb.Replication_ROLE_STANDBY) {
+			return false
+		}
+		// The stores of the primary may have moved.
+		c.next.Peer = c.request.Peer
+		return true
 	}
 	c.next = &pb.Replication{
 		Role: pb.Replication_ROLE_STANDBY, Term: c.request.Term, Peer: c.request.Peer,

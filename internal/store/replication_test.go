@@ -225,3 +225,15 @@ func TestCompressedEventsExpandToTheSameWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedStartStoresTheAddressesOfThePrimary(t *testing.T) {
+	primary, standby := newPair(t)
+	standby.catchUp(primary)
+	for _, action := range []pb.ReplicationUpdate_Action{pb.ReplicationUpdate_ACTION_BEGIN_COPY, pb.ReplicationUpdate_ACTION_DISCARD_FALLBACK} {
+		primary.identity.Addresses = []string{action.String() + ":7500"}
+		expected := standby.Replication.CloneVT()
+		expected.Peer = primary.identity
+		require.NoError(t, standby.applyAction(action, 0, primary))
+		require.True(t, expected.EqualVT(standby.Replication), "the standby has %v after %s", standby.Replication, action)
+	}
+}

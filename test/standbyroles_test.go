@@ -1,0 +1,116 @@
+//go:build unix
+
+package test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/seqkv/seqkv"
+	"github.com/seqkv/seqkv/internal/devcluster"
+	"github.com/seqkv/seqkv/internal/knownissue"
+	"github.com/seqkv/seqkv/internal/standby"
+	"github.com/seqkv/seqkv/test/harness"
+)
+
+// promoteRemovedStandby returns a pair whose standby has been removed and promoted, and has then reached the former primary.
+func promoteRemovedStandby(t *testing.T) *clusterPair {
+	p := startPair(t, singleStore, singleStore)
+	p.startStandby()
+	p.waitUntilCaughtUp()
+	_, err := runStandbyCommand(t.Context(), p.primary, "remove")
+	require.NoError(t, err)
+	p.promoteStandby()
+	p.restartStores(p.primary.Stores...)
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		status, err := fetchStandbyStatus(ctx, p.standby)
+		if err != nil || status.UnfencedClusterID == "" {
+			return err
+		}
+		log, err := os.ReadFile(p.standby.Stores[0].LogPath)
+		if err == nil && !strings.Contains(string(log), "two clusters may take commits") {
+			err = fmt.Errorf("the promoted cluster has not reached the former primary %q", status.UnfencedClusterID)
+		}
+		return err
+	}))
+	return p
+}
+
+func TestStandbyKeepsReportingAFormerPrimaryThatHasRemovedIt(t *testing.T) {
+	t.Parallel()
+	p := promoteRemovedStandby(t)
+	status := p.waitForStatus(p.standby, func(standby.Status) bool { return true })
+	require.Equal(t, p.connect(p.primary).Client.GetEndpoint().GetClusterID(), status.UnfencedClusterID)
+}
+
+func TestKnownIssueRemovedStandbyDoesNotDeposeFormerPrimary(t *testing.T) {
+	t.Parallel()
+	p := promoteRemovedStandby(t)
+	var symptom error
+	if status := p.waitForStatus(p.primary, func(standby.Status) bool { return true }); status.Role != "deposed" {
+		symptom = fmt.Errorf("the former primary has the role %q after the promoted cluster has reached it", status.Role)
+	}
+	knownissue.ExpectFailure(t, "removed-standby-does-not-depose", symptom)
+}
+
+// switchWithoutOneStore switches roles while the first store of the primary is down, so that its disk has the earlier role.
+func switchWithoutOneStore(t *testing.T) *clusterPair {
+	p := startPair(t, devcluster.Options{}, singleStore)
+	p.startStandby()
+	requirePut(t, p.openNode("first", p.primary, seqkv.Config{}), "kept", "value")
+	p.waitUntilCaughtUp()
+	p.requireEqualContent()
+	killStores(p.primary.Stores[0])
+	p.switchRoles()
+	p.waitUntilCaughtUp()
+	return p
+}
+
+// The recovered cluster is a second primary for as long as the link is cut.
+func TestKnownIssueRecoveredStandbyCommitsUntilContact(t *testing.T) {
+	t.Parallel()
+	p := switchWithoutOneStore(t)
+	p.cutLink()
+	p.forceRecovery(p.standby, 1)
+	var symptom error
+	if status := p.waitForStatus(p.standby, func(standby.Status) bool { return true }); status.Role == "primary" {
+		outcome := requirePut(t, p.openNode("recovered", p.standby, seqkv.Config{}), "lost", "value")
+		symptom = fmt.Errorf("the recovered standby has committed version %d beside the primary", outcome.Version)
+	}
+	knownissue.ExpectFailure(t, "recovered-standby-commits-until-contact", symptom)
+}
+
+func TestStandbyRecoveredToItsFormerRoleIsDeposed(t *testing.T) {
+	t.Parallel()
+	p := switchWithoutOneStore(t)
+	heal := p.cutLink()
+	p.forceRecovery(p.standby, 1)
+	lost := requirePut(t, p.openNode("recovered", p.standby, seqkv.Config{}), "lost", "value")
+	heal()
+	p.waitForStatus(p.standby, func(status standby.Status) bool { return status.Role == "deposed" })
+	requirePut(t, p.openNode("current", p.primary, seqkv.Config{}), "later", "value")
+	var output []byte
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) (err error) {
+		output, err = runStandbyCommand(ctx, p.standby, "lost-commits")
+		return err
+	}))
+	require.Contains(t, string(output), lost.ID.String())
+	require.NotContains(t, string(output), "kept")
+}
+
+func TestStandbyStartRefusesAnotherOutcomeRetention(t *testing.T) {
+	t.Parallel()
+	options := singleStore
+	options.StoreFlags = []string{"--outcome-retention", "1h"}
+	p := startPair(t, singleStore, options)
+	_, err := runStandbyCommand(t.Context(), p.standby, "start", "--from", strings.Join(p.primary.StoreAddresses, ","))
+	require.ErrorContains(t, err, "--outcome-retention is 1h0m0s on the standby and 72h0m0s on the primary")
+	for _, cluster := range []*harness.Cluster{p.primary, p.standby} {
+		require.Equal(t, standby.StateNone, p.waitForStatus(cluster, func(standby.Status) bool { return true }).State)
+	}
+}
