@@ -73,7 +73,7 @@ func (f *follower) run(parent context.Context, partitionCount int) error {
 	<-f.writer.submitted
 	err := context.Cause(ctx)
 	if errors.Is(err, txn.ErrHistoryTruncated) || errors.Is(err, txn.ErrIncompatible) ||
-		errors.Is(err, txn.ErrPermissionDenied) || errors.Is(err, txn.ErrInvalidArgument) {
+		errors.Is(err, txn.ErrPermissionDenied) || errors.Is(err, txn.ErrInvalidArgument) || errors.Is(err, txn.ErrDiskFull) {
 		failure := strings.ToValidUTF8(err.Error()[:min(len(err.Error()), store.MaxFailureBytes)], "")
 		_ = f.renewTenure(parent, failure)
 		_, _ = f.sendReport(parent, failure)

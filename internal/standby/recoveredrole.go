@@ -70,7 +70,9 @@ func (a *Agent) yieldIfSuperseded(ctx context.Context) error {
 // findLostSuccession returns the succession by which peer has replaced the recovered cluster with identity and state. It
 // returns nil if there is none, or if peer still has it to report.
 func findLostSuccession(identity *pb.PeerCluster, state *pb.State, peer *pb.Replication) *pb.Succession {
-	isPending := func(succession *pb.Succession) bool { return succession.Predecessor.GetClusterId() == identity.ClusterId }
+	isPending := func(succession *pb.Succession) bool {
+		return succession.Predecessor.GetClusterId() == identity.ClusterId
+	}
 	if peer.GetTerm() <= state.Replication.Term || isPassive(peer) && peer.Peer.GetClusterId() == identity.ClusterId ||
 		peer.Role == pb.Replication_ROLE_PRIMARY && slices.ContainsFunc(listSuccessions(peer), isPending) {
 		return nil

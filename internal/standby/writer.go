@@ -2,7 +2,9 @@ package standby
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -82,7 +84,7 @@ func (w *writer) sendBatch(ctx context.Context, batch *pb.Batch, onCommit func()
 		w.addSkippedSpans(batch)
 	}
 	cost := min(max(int64(batch.SizeVT()), minBatchCost), windowBytes)
-	if err := w.waitForStorage(ctx); err != nil {
+	if err := w.waitForStorage(ctx, batch); err != nil {
 		return err
 	} else if err := w.window.Acquire(ctx, cost); err != nil {
 		return context.Cause(ctx)
@@ -136,12 +138,27 @@ func (w *writer) waitForBatches(ctx context.Context) error {
 	return nil
 }
 
+// admissionSource is a log that limits the transactions of its own cluster.
+type admissionSource interface {
+	CheckAcceptsWrites() error
+	CheckAcceptsDeletes() error
+}
+
 // waitForStorage waits while the standby would refuse transactions. Batches pass no admission, so they could fill its disks,
 // or take its log so far ahead of its storage that it could not serve soon after a promotion.
-func (w *writer) waitForStorage(ctx context.Context) error {
-	backend, hasAdmission := w.log.(interface{ CheckAcceptsWrites() error })
+// Outside a copy it returns txn.ErrDiskFull if full disks refuse the rows of batch, so that the follower reports that.
+func (w *writer) waitForStorage(ctx context.Context, batch *pb.Batch) error {
+	backend, hasAdmission := w.log.(admissionSource)
 	for hasAdmission {
 		refusal := backend.CheckAcceptsWrites()
+		if errors.Is(refusal, txn.ErrDiskFull) {
+			if !addsRows(batch) {
+				refusal = backend.CheckAcceptsDeletes()
+			} else if batch.Replicated.Copy == nil {
+				return txn.ErrDiskFull.Withf("the standby has no space for the versions after %d; add disk space, or replace it: %v",
+					w.state.Version, refusal)
+			}
+		}
 		if refusal == nil {
 			break
 		}
@@ -151,6 +168,24 @@ func (w *writer) waitForStorage(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// addsRows reports whether batch, whose events are not compressed yet, has more than deletes and their outcomes.
+func addsRows(batch *pb.Batch) bool {
+	if batch.BulkLoad != nil {
+		return batch.BulkLoad.Phase != pb.BulkLoad_PHASE_ABANDONED
+	} else if len(batch.Restore.GetPackedRows()) > 0 || len(batch.Restore.GetOutcomes()) > 0 {
+		return true
+	}
+	var event txn.Event
+	for events := txn.NewReader(batch.Replicated.Events); events.Len() > 0; {
+		if event.Decode(events.ReadBytes()) != nil || slices.ContainsFunc(event.Changes, func(change txn.Change) bool {
+			return change.Kind != txn.MutationDelete && change.Kind != txn.MutationDeleteRange
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // skipEntries makes later batches consume the entries of partition from start on, until ctx ends. They were queued
