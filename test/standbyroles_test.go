@@ -114,3 +114,31 @@ func TestStandbyStartRefusesAnotherOutcomeRetention(t *testing.T) {
 		require.Equal(t, standby.StateNone, p.waitForStatus(cluster, func(standby.Status) bool { return true }).State)
 	}
 }
+
+// The promoted cluster has a new standby before the operator gives up the former primary.
+func TestStandbyStaysAttachedWhenAFormerPrimaryIsRemoved(t *testing.T) {
+	t.Parallel()
+	p, spare := startPair(t, singleStore, singleStore), startPair(t, singleStore, singleStore)
+	p.startStandby()
+	p.waitUntilCaughtUp()
+	p.promoteStandby()
+	p.primary, p.standby = p.standby, spare.standby
+	p.startStandby()
+	before := p.waitForStatus(p.primary, func(status standby.Status) bool { return status.UnfencedClusterID != "" })
+
+	_, err := runStandbyCommand(t.Context(), p.primary, "remove")
+	require.ErrorContains(t, err, "nothing was removed")
+	_, err = runStandbyCommand(t.Context(), p.primary, "remove", "--cluster-id", "unknown")
+	require.ErrorContains(t, err, `--cluster-id is "unknown"`)
+	p.waitUntilCaughtUp()
+	_, err = p.primary.RunCommand(t.Context(), "erase", "player/", "--watch-delay", "0s", "--timeout", "2m",
+		"--stores", strings.Join(p.primary.StoreAddresses, ","))
+	require.ErrorContains(t, err, "run 'seqkv standby remove --cluster-id "+before.UnfencedClusterID+"'")
+
+	_, err = runStandbyCommand(t.Context(), p.primary, "remove", "--cluster-id", before.UnfencedClusterID)
+	require.NoError(t, err)
+	after := p.waitForStatus(p.primary, func(standby.Status) bool { return true })
+	require.Empty(t, after.UnfencedClusterID)
+	require.Equal(t, before.PeerClusterID, after.PeerClusterID)
+	p.waitUntilCaughtUp()
+}

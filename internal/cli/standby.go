@@ -230,13 +230,19 @@ func newLostCommitsCommand(app *application) *cobra.Command {
 func newStandbyRemoveCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove --stores PRIMARY",
-		Short: "Make the primary forget its standby, or else a former primary that will not return",
+		Short: "Make the primary forget its standby, or a former primary that will not return",
 	}
+	clusterID := command.Flags().String("cluster-id", "", "the cluster to forget (required if the primary knows several)")
 	return app.setStandbyRun(command, "the primary", func(ctx context.Context, r standbyRun) error {
-		clusterID, err := standby.Remove(ctx, r.cluster)
+		removal, err := standby.Remove(ctx, r.cluster, *clusterID)
 		if err != nil {
 			return err
 		}
-		return printResult(r.output, r.isJSON, jsonObject{"cluster_id": clusterID}, fmt.Sprintf("removed cluster %q", clusterID))
+		kind := "former primary"
+		if removal.IsStandby {
+			kind = "standby"
+		}
+		return printResult(r.output, r.isJSON, jsonObject{"cluster_id": removal.ClusterID, "is_standby": removal.IsStandby},
+			fmt.Sprintf("removed the %s %q", kind, removal.ClusterID))
 	})
 }

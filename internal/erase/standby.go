@@ -25,8 +25,8 @@ func (p *purge) checkStandbyHas(sequence uint64) error {
 func (p *purge) purgeOtherCluster(ctx context.Context) (storeCount int, err error) {
 	peer := p.state.GetReplication().GetPeer()
 	if unfenced := store.ListUnfenced(p.state.GetReplication()); len(unfenced) > 0 {
-		return 0, txn.ErrUnavailable.Withf("the former primary %q has not returned since the promotion, and may have the "+
-			"values; destroy its disks, and run 'seqkv standby remove'", unfenced[0].Predecessor.ClusterId)
+		return 0, txn.ErrUnavailable.Withf("the former primary %q has not been deposed since the promotion, and may have the "+
+			"values; destroy its disks, and run 'seqkv standby remove --cluster-id %[1]s'", unfenced[0].Predecessor.ClusterId)
 	} else if peer == nil {
 		return 0, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/bulkload"
@@ -122,25 +123,58 @@ func checkCanAttach(primary *pb.State, standbyID string) error {
 	return nil
 }
 
-// Remove makes primary forget its standby, which then stops. Without one, it forgets a predecessor that it has not reached.
-// It returns the ID of that cluster.
-func Remove(ctx context.Context, primary *Connection) (clusterID string, err error) {
+// Removal is the result of Remove.
+type Removal struct {
+	ClusterID string
+	// IsStandby is false for a former primary.
+	IsStandby bool
+}
+
+// Remove makes primary forget the cluster with clusterID: its standby, which then stops, or a predecessor that it has not
+// deposed. clusterID may be empty if there is only one such cluster.
+func Remove(ctx context.Context, primary *Connection, clusterID string) (Removal, error) {
 	state, err := primary.FetchState(ctx)
 	if err != nil {
-		return "", err
+		return Removal{}, err
 	} else if !store.IsPrimary(state) {
-		return "", txn.ErrInvalidArgument.Withf("only a primary can remove its standby: %v", store.NewStandbyError(state))
+		return Removal{}, txn.ErrInvalidArgument.Withf("only a primary can remove its standby: %v", store.NewStandbyError(state))
 	}
-	replication := state.Replication
-	request := &pb.ReplicationUpdate{Action: pb.ReplicationUpdate_ACTION_DETACH, Term: replication.GetTerm(), Peer: replication.GetPeer()}
-	if pending := listSuccessions(replication); request.Peer == nil && len(pending) > 0 {
-		request.Action, request.Peer = pb.ReplicationUpdate_ACTION_END_SUCCESSION, pending[0].Predecessor
-	}
-	if request.Peer == nil {
-		return "", txn.ErrInvalidArgument.Withf("the cluster has no standby")
+	request, err := planRemoval(state.Replication, clusterID)
+	if err != nil {
+		return Removal{}, err
 	}
 	_, err = primary.sendUpdate(ctx, 0, request)
-	return request.Peer.ClusterId, err
+	return Removal{ClusterID: request.Peer.ClusterId, IsStandby: request.Action == pb.ReplicationUpdate_ACTION_DETACH}, err
+}
+
+// planRemoval returns the update of Remove for a primary with replication.
+func planRemoval(replication *pb.Replication, clusterID string) (*pb.ReplicationUpdate, error) {
+	var matches []*pb.ReplicationUpdate
+	var descriptions []string
+	addCandidate := func(action pb.ReplicationUpdate_Action, peer *pb.PeerCluster, kind string) {
+		descriptions = append(descriptions, fmt.Sprintf("the %s %q", kind, peer.ClusterId))
+		if clusterID == "" || clusterID == peer.ClusterId {
+			matches = append(matches, &pb.ReplicationUpdate{Action: action, Term: replication.Term, Peer: peer})
+		}
+	}
+	if peer := replication.GetPeer(); peer != nil {
+		addCandidate(pb.ReplicationUpdate_ACTION_DETACH, peer, "standby")
+	}
+	for _, succession := range listSuccessions(replication) {
+		// The predecessor of a switch is also the standby.
+		if succession.Predecessor.ClusterId != replication.Peer.GetClusterId() {
+			addCandidate(pb.ReplicationUpdate_ACTION_END_SUCCESSION, succession.Predecessor, "former primary")
+		}
+	}
+	switch {
+	case len(descriptions) == 0:
+		return nil, txn.ErrInvalidArgument.Withf("the cluster has no standby")
+	case len(matches) == 0:
+		return nil, txn.ErrInvalidArgument.Withf("--cluster-id is %q, expected %s", clusterID, strings.Join(descriptions, " or "))
+	case len(matches) > 1 && clusterID == "":
+		return nil, txn.ErrInvalidArgument.Withf("nothing was removed: set --cluster-id to %s", strings.Join(descriptions, " or "))
+	}
+	return matches[0], nil
 }
 
 // Switch makes standby the primary, and its primary the standby, and returns once it has a sequencer. It

@@ -44,7 +44,7 @@ func ListReplicationWarnings(state *pb.State, now int64) (warnings []string) {
 			break
 		}
 		warnings = append(warnings, fmt.Sprintf("the former primary %q is not fenced yet, and may take commits; if it is "+
-			"gone for good, run 'seqkv standby remove'", succession.Predecessor.GetClusterId()))
+			"gone for good, run 'seqkv standby remove --cluster-id %[1]s'", succession.Predecessor.GetClusterId()))
 	}
 	return warnings
 }
