@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,6 +16,8 @@ import (
 	"github.com/seqkv/seqkv/internal/devcluster"
 	"github.com/seqkv/seqkv/internal/knownissue"
 	"github.com/seqkv/seqkv/internal/standby"
+	"github.com/seqkv/seqkv/internal/txn"
+	"github.com/seqkv/seqkv/test/faultfs"
 	"github.com/seqkv/seqkv/test/harness"
 )
 
@@ -141,4 +144,34 @@ func TestStandbyStaysAttachedWhenAFormerPrimaryIsRemoved(t *testing.T) {
 	require.Empty(t, after.UnfencedClusterID)
 	require.Equal(t, before.PeerClusterID, after.PeerClusterID)
 	p.waitUntilCaughtUp()
+}
+
+// No monotonic clock has measured the outage.
+func TestKnownIssuePromotionAfterRebootDelaysDeadlines(t *testing.T) {
+	t.Parallel()
+	const outage = time.Hour
+	p := startPair(t, singleStore, singleStore)
+	p.startStandby()
+	former := p.openNode("former", p.primary, seqkv.Config{})
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
+		_, err := former.RunTransaction(ctx, func(tx *seqkv.Txn) error { tx.Put([]byte("key"), nil, seqkv.WithTTL(outage/2)); return nil })
+		return err
+	}))
+	p.waitUntilCaughtUp()
+	killStores(p.primary.Stores[0], p.standby.Stores[0])
+	require.NoError(t, p.standby.UpdateSettings(p.standby.Stores[0], func(s *faultfs.Settings) { s.ClockOffset, s.BootCount = outage, 1 }))
+	p.restartStores(p.standby.Stores...)
+	p.promoteStandby()
+	db := p.openNode("promoted", p.standby, seqkv.Config{})
+	requirePut(t, db, "other", "value")
+	var item txn.Item
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) (err error) {
+		item, err = readItem(ctx, db, "key")
+		return err
+	}))
+	var symptom error
+	if item.Exists {
+		symptom = fmt.Errorf("a key with a TTL of %s exists after an outage of %s", outage/2, outage)
+	}
+	knownissue.ExpectFailure(t, "promotion-after-reboot-delays-deadlines", symptom)
 }
