@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/seqkv/seqkv/internal/bulkload"
@@ -18,6 +19,9 @@ import (
 
 // maxSwitchLag is the time within which a standby must apply a batch of the primary before that is fenced.
 const maxSwitchLag = timing.AttemptTimeout
+
+var errNotDeposed = errors.New("it has removed this standby or has been promoted itself, so it is not deposed and may take " +
+	"commits; stop the stores of one of the two clusters")
 
 // ConnectToPeer connects to the other cluster in state, which is that of c.
 func (c *Connection) ConnectToPeer(ctx context.Context, state *pb.State) (*Connection, error) {
@@ -43,7 +47,7 @@ type StartOptions struct {
 }
 
 // Start makes standby, a new cluster, copy and follow primary. The stores of standby do that by themselves afterwards.
-// A repetition changes nothing.
+// A repetition only updates the addresses of primary.
 func Start(ctx context.Context, standby, primary *Connection, options StartOptions) error {
 	standbyPeer, primaryPeer := standby.describe(), primary.describe()
 	if standbyPeer.ClusterId == primaryPeer.ClusterId {
@@ -67,6 +71,8 @@ func Start(ctx context.Context, standby, primary *Connection, options StartOptio
 		replication.Peer.ClusterId != primaryPeer.ClusterId) {
 		return txn.ErrInvalidArgument.Withf("a standby must be a new cluster, but %q has been used and is at version %d",
 			standbyPeer.ClusterId, state.Version)
+	} else if err := checkEqualRetention(standby.Client.GetView(), primary.Client.GetView()); isNew && err != nil {
+		return err
 	}
 	primaryState, err := primary.FetchState(ctx)
 	if err != nil {
@@ -95,6 +101,16 @@ func Start(ctx context.Context, standby, primary *Connection, options StartOptio
 	return err
 }
 
+// checkEqualRetention refuses a standby that would keep outcomes for another time than its primary, once it has taken over.
+func checkEqualRetention(standby, primary *pb.View) error {
+	if standby.OutcomeRetention != primary.OutcomeRetention {
+		return txn.ErrInvalidArgument.Withf("--outcome-retention is %s on the standby and %s on the primary, expected equal "+
+			"values; restart the stores of the standby with that of the primary",
+			time.Duration(standby.OutcomeRetention)*time.Microsecond, time.Duration(primary.OutcomeRetention)*time.Microsecond)
+	}
+	return nil
+}
+
 func checkCanAttach(primary *pb.State, standbyID string) error {
 	switch peerID := primary.Replication.GetPeer().GetClusterId(); {
 	case !store.IsPrimary(primary):
@@ -107,25 +123,58 @@ func checkCanAttach(primary *pb.State, standbyID string) error {
 	return nil
 }
 
-// Remove makes primary forget its standby, which then stops. Without one, it forgets a predecessor that it has not reached.
-// It returns the ID of that cluster.
-func Remove(ctx context.Context, primary *Connection) (clusterID string, err error) {
+// Removal is the result of Remove.
+type Removal struct {
+	ClusterID string
+	// IsStandby is false for a former primary.
+	IsStandby bool
+}
+
+// Remove makes primary forget the cluster with clusterID: its standby, which then stops, or a predecessor that it has not
+// deposed. clusterID may be empty if there is only one such cluster.
+func Remove(ctx context.Context, primary *Connection, clusterID string) (Removal, error) {
 	state, err := primary.FetchState(ctx)
 	if err != nil {
-		return "", err
+		return Removal{}, err
 	} else if !store.IsPrimary(state) {
-		return "", txn.ErrInvalidArgument.Withf("only a primary can remove its standby: %v", store.NewStandbyError(state))
+		return Removal{}, txn.ErrInvalidArgument.Withf("only a primary can remove its standby: %v", store.NewStandbyError(state))
 	}
-	replication := state.Replication
-	request := &pb.ReplicationUpdate{Action: pb.ReplicationUpdate_ACTION_DETACH, Term: replication.GetTerm(), Peer: replication.GetPeer()}
-	if pending := listSuccessions(replication); request.Peer == nil && len(pending) > 0 {
-		request.Action, request.Peer = pb.ReplicationUpdate_ACTION_END_SUCCESSION, pending[0].Predecessor
-	}
-	if request.Peer == nil {
-		return "", txn.ErrInvalidArgument.Withf("the cluster has no standby")
+	request, err := planRemoval(state.Replication, clusterID)
+	if err != nil {
+		return Removal{}, err
 	}
 	_, err = primary.sendUpdate(ctx, 0, request)
-	return request.Peer.ClusterId, err
+	return Removal{ClusterID: request.Peer.ClusterId, IsStandby: request.Action == pb.ReplicationUpdate_ACTION_DETACH}, err
+}
+
+// planRemoval returns the update of Remove for a primary with replication.
+func planRemoval(replication *pb.Replication, clusterID string) (*pb.ReplicationUpdate, error) {
+	var matches []*pb.ReplicationUpdate
+	var descriptions []string
+	addCandidate := func(action pb.ReplicationUpdate_Action, peer *pb.PeerCluster, kind string) {
+		descriptions = append(descriptions, fmt.Sprintf("the %s %q", kind, peer.ClusterId))
+		if clusterID == "" || clusterID == peer.ClusterId {
+			matches = append(matches, &pb.ReplicationUpdate{Action: action, Term: replication.Term, Peer: peer})
+		}
+	}
+	if peer := replication.GetPeer(); peer != nil {
+		addCandidate(pb.ReplicationUpdate_ACTION_DETACH, peer, "standby")
+	}
+	for _, succession := range listSuccessions(replication) {
+		// The predecessor of a switch is also the standby.
+		if succession.Predecessor.ClusterId != replication.Peer.GetClusterId() {
+			addCandidate(pb.ReplicationUpdate_ACTION_END_SUCCESSION, succession.Predecessor, "former primary")
+		}
+	}
+	switch {
+	case len(descriptions) == 0:
+		return nil, txn.ErrInvalidArgument.Withf("the cluster has no standby")
+	case len(matches) == 0:
+		return nil, txn.ErrInvalidArgument.Withf("--cluster-id is %q, expected %s", clusterID, strings.Join(descriptions, " or "))
+	case len(matches) > 1 && clusterID == "":
+		return nil, txn.ErrInvalidArgument.Withf("nothing was removed: set --cluster-id to %s", strings.Join(descriptions, " or "))
+	}
+	return matches[0], nil
 }
 
 // Switch makes standby the primary, and its primary the standby, and returns once it has a sequencer. It
@@ -245,14 +294,19 @@ func listSuccessions(replication *pb.Replication) []*pb.Succession {
 	return append([]*pb.Succession{replication.Succession}, replication.Inherited...)
 }
 
-// endSuccession tells predecessor of succession, and that primary is the primary of term.
+// endSuccession tells predecessor of succession, and that primary is the primary of term. It returns errNotDeposed, and
+// keeps succession, if predecessor ignores a promotion.
 func endSuccession(ctx context.Context, primary, predecessor Cluster, term uint64, succession *pb.Succession) error {
-	if _, err := predecessor.sendUpdate(ctx, 0, &pb.ReplicationUpdate{
+	state, err := predecessor.sendUpdate(ctx, 0, &pb.ReplicationUpdate{
 		Action: pb.ReplicationUpdate_ACTION_YIELD, Term: term, Peer: primary.describe(), Succession: succession,
-	}); err != nil {
+	})
+	if err != nil {
 		return err
+	} else if succession.IsPromotion && state.Replication.GetRole() != pb.Replication_ROLE_DEPOSED {
+		return fmt.Errorf("cluster %q, with the role %s in term %d: %w", succession.Predecessor.GetClusterId(),
+			NewStatus(state, 0).Role, state.Replication.GetTerm(), errNotDeposed)
 	}
-	_, err := primary.sendUpdate(ctx, 0, &pb.ReplicationUpdate{
+	_, err = primary.sendUpdate(ctx, 0, &pb.ReplicationUpdate{
 		Action: pb.ReplicationUpdate_ACTION_END_SUCCESSION, Term: term, Peer: succession.Predecessor,
 	})
 	return err
