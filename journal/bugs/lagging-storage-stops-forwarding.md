@@ -2,7 +2,7 @@
 
 Found by an independent model-run test of `f1e70ea4`. **Open.**
 
-**Symptom.** With the streams to storage at half of a follower's link, a burst of 2 s caused refusals for 8 to 12 s.
+**Symptom.** With the streams to storage at half of a follower's link, a burst of 2 s caused refusals for 8 to 12 s. At `df6db629`, one run had 7,848 late refusals, the last after 7 s, with only 12 rounds for one store. That was on four cores of a busy machine, where another run was refused for lack of CPU before its burst, so the link may not be the only cause.
 
 **Cause.** A store that stops using its forwarders takes all its shards from the log, so the follower sends three copies instead of one.
 
