@@ -10,6 +10,7 @@ are in [docs/performance.md](../docs/performance.md).
 - [Where the time goes at 97845f1](where-the-time-goes-97845f1.md)
 - [Where the time goes with relays](where-the-time-goes-with-relays.md)
 - [Where the time goes in five hops](where-the-time-goes-in-five-hops.md)
+- [What the fixes on the request path cost](cost-of-the-fixes.md)
 - [Dropping cluster versions 3 and 4](dropping-versions-3-and-4.md)
 - [The commit path of protocol 4](commit-path.md)
 - [Scaling figures of commit 6c00ec4](scaling-figures.md)
@@ -485,3 +486,36 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Connections without TLS ended all handshakes of a store](bugs/tls-slot-leak.md)
 - [An upgrade test could fail on a correct system](bugs/upgrade-test-lost-resend-request.md)
 - [`erase --endpoint STAGING` erased the cluster in `SEQKV_STORES`](bugs/variable-overrode-endpoint.md)
+- [Clients left a healthy node, or stayed on a paused one, in calls of the archive](bugs/archive-call-timeouts.md)
+- [`cluster can-stop` approves the only store that takes nodes](bugs/can-stop-approves-only-relay-store.md)
+- [A restarted follower fills the link of the one that feeds storage](bugs/catch-up-fills-link-of-stream-source.md)
+- [Responses of `Consume` and `History` exceeded their limits](bugs/consumer-and-history-response-sizes.md)
+- [Go's `RunConsumer` ended at the answer of a standby](bugs/consumer-ended-at-standby.md)
+- [A slow member got erased values](bugs/consumer-got-erased-values.md)
+- [A delayed `DeleteConsumer` deleted the next consumer](bugs/delayed-consumer-delete.md)
+- [An erased value remains in the result of a script](bugs/erased-value-in-script-result.md)
+- [A standby with full disks applied no delete, and reported no failure](bugs/full-standby-ignored-deletes.md)
+- [Newest-first pages of the history skipped commits](bugs/history-page-skipped-commits.md)
+- [The lowest `since` selected no commit](bugs/history-since-overflow.md)
+- [Storage that is behind stops forwarding, which keeps it behind](bugs/lagging-storage-stops-forwarding.md)
+- [The loss of the leader stalls commits while a follower catches up](bugs/leader-loss-during-catch-up.md)
+- [A consumer after an old version showed no lag](bugs/new-consumer-lag.md)
+- [One client's new sources exhaust the share of scripts](bugs/new-sources-exhaust-script-share.md)
+- [A node stayed on a store that was cut off from its peers](bugs/node-stayed-on-cut-off-store.md)
+- [One follower sends all streams to storage](bugs/one-follower-sends-all-streams.md)
+- [One token can take all long snapshots](bugs/one-token-takes-all-long-snapshots.md)
+- [A pipeline of `INCR` and `GET` conflicts](bugs/pipeline-of-increment-and-get.md)
+- [Two PostgreSQL primaries confirm commits while nothing connects them](bugs/postgres-disconnected-primaries.md)
+- [Python's consumer passed modified events to a retry](bugs/python-consumer-reused-events.md)
+- [Recording ended 30 s after the deletion of a consumer](bugs/recording-ended-after-delete.md)
+- [A request beyond the limit of recorded ranges timed out](bugs/recording-limit-timed-out.md)
+- [A forced recovery made a standby a second primary](bugs/recovered-standby-became-primary.md)
+- [After a refused `cluster recover`, the replica with every commit cannot rejoin](bugs/refused-recovery-excludes-complete-replica.md)
+- [A promoted standby stopped warning about a primary that it had not deposed](bugs/removed-standby-ended-warning.md)
+- [A second restore can issue lower versions than the first](bugs/restore-under-slow-clock-lowers-versions.md)
+- [The steps after a restore repeat changes of a consumer (open)](bugs/restored-consumer-repeats-changes.md)
+- [`ScanAsOf` did not await the first commit of a new cluster](bugs/scan-of-new-archive-not-awaited.md)
+- [A follower with a slow link stays the source of storage](bugs/slow-follower-stays-stream-source.md)
+- [The remedy for a lost primary detached the live standby](bugs/standby-remove-detached-wrong-cluster.md)
+- [`standby start` ignored new addresses and another outcome retention](bugs/standby-start-ignored-settings.md)
+- [A standby that has just started refuses retries after a failover](bugs/young-standby-refuses-retries.md)
