@@ -8,7 +8,7 @@ Found by an independent model-run test.
 
 **Fix.** A batch that adds no row may use the reserve, as a delete does on a primary. Outside a copy, any other batch ends the follower with a `failure` in both clusters. The follower tries again every 3 s, and begins a new copy once the primary no longer has that batch.
 
-**Still open.** Batches apply in order, so a delete that follows a refused write is not reached. The case that showed the bug still ends there, now as `stopped` with the cause.
+**Still open.** Batches apply in order, so a delete that follows a refused write is not reached. The case that showed the bug still ends there, now as `stopped` with the cause. With a short log on the primary, the new copy began before the delete, and was still waiting for space 270 s after it, as `copying` without a `failure`. A limit on the follower's own wait did not change that, because the bulk load was the one that waited.
 
 **Rejected.** A budget of writes in the reserve helps only if the primary stops writing at once, and takes the space of the compaction that frees the disk. A new copy at the first refusal would replace terabytes after a short shortage.
 
