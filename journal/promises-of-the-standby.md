@@ -24,5 +24,5 @@ An independent model-run test listed what the docs promise of the standby cluste
 | SB18 | A node with one cluster answers `STANDBY` without effect. A library that has seen the promoted cluster refuses the former primary. | `guarantees.md`, `standby.md` | Nodes with one cluster took part in SB10. Held. Libraries were not tested. |
 | SB19 | A restore or a forced recovery that starts a new history stops the standby. | `standby.md` | **Failed:** a standby that is recovered from a store which missed the switch becomes a second primary ([fixed from the first contact on](bugs/recovered-standby-became-primary.md)). A restore was not tested. |
 | SB20 | The standby follows through an upgrade of both clusters without a new copy. | `standby.md`, `upgrades.md` | Not tested, because of SB22. |
-| SB21 | `erase` on the primary also purges the standby, and fails if that does not answer or has a fallback. | `standby.md`, `backup.md` | Held during a switch and a first copy, with the archives of both clusters. **Failed:** after a new copy, the standby's archiver blocks every erasure. The failures with a fallback or a silent standby were not tested. |
+| SB21 | `erase` on the primary also purges the standby, and fails if that does not answer or has a fallback. | `standby.md`, `backup.md` | Held during a switch and a first copy, with the archives of both clusters. **Failed:** after a new copy, the standby's archiver blocks every erasure ([fixed](bugs/archiver-of-standby-blocked-erasure.md)). The failures with a fallback or a silent standby were not tested. |
 | SB22 | Two consecutive releases run together in any mix. Archives and backups of an earlier release restore, and a rollback is possible before finalization. | `upgrades.md`, `CHANGELOG.md` | Archives and backups of both releases restored with both: 41 of 42 restores, and erasures in both directions. **Failed:** `f1e70ea4` cannot read an archived transaction with a label and previous values, and pairs with its stores stall or lose a store ([fixed](bugs/new-formats-had-no-gate.md)). |

@@ -12,10 +12,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/seqkv/seqkv/internal/archive/objectstore"
 	"github.com/seqkv/seqkv/internal/metrics"
 	"github.com/seqkv/seqkv/internal/pb"
+	"github.com/seqkv/seqkv/internal/timing"
 	"github.com/seqkv/seqkv/internal/txn"
 	"github.com/seqkv/seqkv/internal/wakeup"
 )
@@ -149,7 +151,7 @@ func (a *Archiver) Run(ctx context.Context) error {
 	var reporting sync.WaitGroup
 	reporting.Go(func() { a.runReports(reportContext) })
 	defer func() { stopReporting(); reporting.Wait(); a.writer.release(ctx) }()
-	if err := a.findStart(ctx); err != nil {
+	if err := a.waitForStart(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
 	// From this report on, the stores refuse a bulk load.
@@ -204,7 +206,8 @@ func (a *Archiver) skipTruncatedLog(ctx context.Context, cause error) error {
 	a.hadBase = false
 	reportGap("the stores no longer have its next batch after "+last.String(), errors.Join(cause, err))
 	return retry(ctx, "read the version", func() error {
-		head, err := a.fetchHead(ctx)
+		// A standby refuses a fresh read, and any batch will do here. trackHead still needs a fresh one.
+		head, err := a.fetchPosition(ctx, &pb.ReadRequest{AcceptsLag: true})
 		if err == nil {
 			a.setArchived(head)
 		}
@@ -234,9 +237,29 @@ func retry(ctx context.Context, action string, attempt func() error) error {
 }
 
 func (a *Archiver) fetchHead(ctx context.Context) (Position, error) {
+	return a.fetchPosition(ctx, &pb.ReadRequest{})
+}
+
+func (a *Archiver) fetchPosition(ctx context.Context, request *pb.ReadRequest) (Position, error) {
 	now := a.cluster.Now()
-	result, err := a.cluster.Read(ctx, &pb.ReadRequest{})
+	result, err := a.cluster.Read(ctx, request)
 	return Position{Sequence: result.GetSequence(), Version: result.GetVersion(), Time: now}, err
+}
+
+var errStandbyCopying = errors.New("the cluster is a standby that is copying its primary")
+
+// waitForStart repeats findStart while the cluster is a standby that copies. It returns nil if ctx ends meanwhile.
+func (a *Archiver) waitForStart(ctx context.Context) error {
+	waitLog := rate.Sometimes{Interval: timing.LogInterval}
+	for {
+		if err := a.findStart(ctx); !errors.Is(err, errStandbyCopying) {
+			return err
+		}
+		waitLog.Do(func() { slog.Warn("the archiver waits", "cause", errStandbyCopying) })
+		if !wakeup.Sleep(ctx, retryDelay) {
+			return nil
+		}
+	}
 }
 
 // findStart sets the position at which the log continues, and the lag. It lists nothing if the
@@ -245,6 +268,8 @@ func (a *Archiver) findStart(ctx context.Context) error {
 	status, err := a.cluster.GetStatus(ctx)
 	if err != nil {
 		return err
+	} else if status.GetState().GetReplication().GetCopy() != nil {
+		return errStandbyCopying
 	} else if status.GetState().GetRestoring() {
 		return errRestoring
 	}
