@@ -519,3 +519,4 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [The remedy for a lost primary detached the live standby](bugs/standby-remove-detached-wrong-cluster.md)
 - [`standby start` ignored new addresses and another outcome retention](bugs/standby-start-ignored-settings.md)
 - [A standby that has just started refuses retries after a failover](bugs/young-standby-refuses-retries.md)
+- [The archiver of a standby blocked every erasure after a new copy](bugs/archiver-of-standby-blocked-erasure.md)
