@@ -35,12 +35,21 @@ func compile(source string) (prototype *lua.FunctionProto, err error) {
 
 // getCompileSteps returns the cost of compile for the slowest source of that length. See BenchmarkCompile.
 func getCompileSteps(source string) int {
-	steps := 2000 + 20*len(source)
-	// Only a numeral with an exponent can cost more than its bytes.
-	for offset := 0; offset < len(source)-1; offset++ {
-		if source[offset+1]|0x20 == 'e' && (isDecimalDigit(source[offset]) || source[offset] == '.') {
-			steps += getParseSteps(source[offset:])
+	// Only a numeral with an exponent can cost more than its bytes. Words in strings and comments count too, so the sum
+	// has a limit, which still covers a source full of the slowest numerals.
+	numeralSteps := 0
+	for start, end := 0, 0; start < len(source); start = max(end, start+1) {
+		exponentCount, isNumeral := 0, isDecimalDigit(source[start]) || source[start] == '.'
+		for end = start; end < len(source) && (isNameCharacter(source[end]) || source[end] == '.'); end++ {
+			if character := source[end]; character|0x20 == 'e' {
+				exponentCount++
+			} else if !isDecimalDigit(character) && character != '.' {
+				isNumeral = false
+			}
+		}
+		if isNumeral && exponentCount == 1 {
+			numeralSteps += getParseSteps(source[start:])
 		}
 	}
-	return steps
+	return 2000 + 20*len(source) + min(numeralSteps, len(source)*len(source)/100)
 }

@@ -137,7 +137,6 @@ const maxSparseLength = 10
 
 // checkDensity ends the call if most of elements are holes, which would be decoded as cjson.null and so as true.
 func (r *Runtime) checkDensity(elements []lua.LValue) {
-	r.charge(len(elements) / valuesPerStep)
 	count := 0
 	for _, element := range elements {
 		if element != lua.LNil {

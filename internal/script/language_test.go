@@ -134,30 +134,28 @@ func TestTableFunctionsFollowLua(t *testing.T) {
 	checkOutputs(t, [][2]string{
 		{`local t = {} table.insert(t, 3, "bow") return t[3]`, "bow"},
 		{`local t = {[0] = "a", "b"} table.insert(t, 0, "c") return table.concat(t, ",", 0, 2)`, "c,a,b"},
-		{`local t = {{1}, {2}, {3}, {4}} table.sort(t, function() return false end) return t`, "[[1],[3],[2],[4]]"},
 		{`return cjson.encode({[10] = 1}) .. #cjson.encode({1, 1, 1, 1, 1, [12] = 1})`, "[" + strings.Repeat("null,", 9) + "1]43"},
 	})
 }
 
 func TestInvalidArgumentsFail(t *testing.T) {
 	checkFailures(t, map[string]string{
-		`return ("%s"):format(seqkv.get("new"))`:               "argument 2 has type nil",
-		`return ("%s"):format(cjson.null)`:                     "argument 2 has type userdata",
-		`return cjson.encode()`:                                "has 0 arguments",
-		`return cjson.decode("1", 2)`:                          "has 2 arguments",
-		`return tonumber()`:                                    "argument 1 is missing",
-		`return tostring()`:                                    "argument 1 is missing",
-		`return type()`:                                        "argument 1 is missing",
-		`return math.fmod(17)`:                                 "argument 2 has type nil",
-		`return math.pow(2)`:                                   "argument 2 has type nil",
-		`return tonumber("1", 37)`:                             "expected 2 to 36",
-		`return ("a"):gsub("b")`:                               "argument 3 has type nil",
-		`return ("ab"):find("%b")`:                             "two characters",
-		`return ("f"):find("%f")`:                              "lacks a '['",
-		`table.sort({}, 1)`:                                    "expected function",
-		`table.sort({1, 2, 3, 4}, function() return true end)`: "invalid order function",
-		`return cjson.encode({[1001] = 1})`:                    "sparse array",
-		`return {items = {[11] = 1}}`:                          "sparse array",
+		`return ("%s"):format(seqkv.get("new"))`: "argument 2 has type nil",
+		`return ("%s"):format(cjson.null)`:       "argument 2 has type userdata",
+		`return cjson.encode()`:                  "has 0 arguments",
+		`return cjson.decode("1", 2)`:            "has 2 arguments",
+		`return tonumber()`:                      "argument 1 is missing",
+		`return tostring()`:                      "argument 1 is missing",
+		`return type()`:                          "argument 1 is missing",
+		`return math.fmod(17)`:                   "argument 2 has type nil",
+		`return math.pow(2)`:                     "argument 2 has type nil",
+		`return tonumber("1", 37)`:               "expected 2 to 36",
+		`return ("a"):gsub("b")`:                 "argument 3 has type nil",
+		`return ("ab"):find("%b")`:               "two characters",
+		`return ("f"):find("%f")`:                "lacks a '['",
+		`table.sort({}, 1)`:                      "expected function",
+		`return cjson.encode({[1001] = 1})`:      "sparse array",
+		`return {items = {[11] = 1}}`:            "sparse array",
 		// Lua has a result for these that no program can want: a zero byte, and the element 1.
 		`return ("a"):gsub("a", "100%")`:             "replacement ends with '%'",
 		`return unpack({5}, 2 ^ 32 + 1, 2 ^ 32 + 1)`: "expected an index",
@@ -224,4 +222,53 @@ func TestStackLimitIsIndependentOfEarlierCalls(t *testing.T) {
 		require.Contains(t, string(r.result.Output), "registry overflow")
 	}
 	require.False(t, exceedsLimit(count-1))
+}
+
+func TestStackOverflowInTailCallFailsTheScript(t *testing.T) {
+	locals := "local a" + repeatFormat(",a%d", 180)
+	cases := map[string]string{}
+	for _, parameters := range []string{"", "b, c", "b, ..."} {
+		cases[fmt.Sprintf(`local function leaf(%s) %s, d, e, f, g, h, i, j end local function forward() return leaf(1) end
+			local function visit() %[2]s forward() visit() end visit()`, parameters, locals)] = "registry overflow"
+	}
+	checkFailures(t, cases)
+}
+
+// Without the lines of a function, the interpreter panics again while it reports an error.
+func TestPanicOfInterpreterFailsOnlyTheScript(t *testing.T) {
+	const source = "return #ARGV[1]"
+	var r Runtime
+	require.Equal(t, StatusReturned, r.Run(newCall(source, "a")).Status)
+	r.programs.bySource[source].function.Proto.DbgSourcePositions = nil
+	require.Equal(t, StatusFailed, r.Run(newCall(source)).Status)
+	require.Equal(t, "2", string(r.Run(newCall(source, "ab")).Output))
+}
+
+func TestCompileCostOfExponentsIsBounded(t *testing.T) {
+	for _, unit := range []string{"1e999", "'3e412ab07e999c1',", "a1e300 "} {
+		source := strings.Repeat(unit, 16000/len(unit))
+		require.Equal(t, getCompileSteps(strings.Repeat(" ", len(source))), getCompileSteps(source), unit)
+	}
+	require.Greater(t, getCompileSteps(strings.Repeat("5e-324,", 500)), MaxSteps)
+	require.Less(t, getCompileSteps(strings.Repeat("5e-324,", 2300)), 3_300_000)
+}
+
+// The counts are within the step limit of earlier releases.
+func TestStepLimitAllowsEarlierWork(t *testing.T) {
+	const sortTable = " table.sort(t, function(a, b) return a > b end)"
+	var cases [][2]string
+	for _, source := range []string{
+		"local t = {} for i = 1, 2500 do t[i] = -i end t[#t + 1] = -1250.5" + sortTable,
+		"local t = {} for i = 1, 3400 do t[i] = i end" + sortTable,
+		"local t = {} for i = 1, 3400 do t[i] = 7 end" + sortTable,
+		"local t = {1, 1, 2, 2, 2} table.sort(t, function(a, b) return a >= b end)",
+		"local function f(a, b, c) local d = a + b return d * c end for i = 1, 4990 do f(i, 1, 2) end",
+		"local x = 0 for i = 1, 19900 do x = x + i * 2 - 1 end",
+		"local x = 0 for i = 1, 6600 do x = x + i ^ 1.5 end",
+		"local x = 0 for i = 1, 5850 do x = x + math.sin(i) end",
+		"local x = 0 for i = 1, 3100 do x = x + math.log(i) + math.exp(1 / i) end",
+	} {
+		cases = append(cases, [2]string{source + " return 1", "1"})
+	}
+	checkOutputs(t, cases)
 }

@@ -200,9 +200,7 @@ func (r *Runtime) newMathLibrary() *lua.LTable {
 		"min": r.newReduction(func(x, y float64) bool { return x < y }),
 		"max": r.newReduction(func(x, y float64) bool { return x > y }),
 		"pow": func(*lua.LState) int {
-			x, y := r.checkNumber(1), r.checkNumber(2)
-			r.charge(getPowerSteps(x, y))
-			return r.returnNumber(computePower(x, y))
+			return r.returnNumber(computePower(r.checkNumber(1), r.checkNumber(2)))
 		},
 		"fmod": func(*lua.LState) int {
 			x, y := r.checkNumber(1), r.checkNumber(2)
@@ -210,22 +208,23 @@ func (r *Runtime) newMathLibrary() *lua.LTable {
 			return r.returnNumber(math.Mod(x, y))
 		},
 	}
-	// addFunctions charges largeSteps more for an argument above maxSmallAngle.
-	addFunctions := func(steps, largeSteps int, added map[string]func(float64) float64) {
+	// addFunctions charges largeSteps for an argument above maxSmallAngle.
+	addFunctions := func(largeSteps int, added map[string]func(float64) float64) {
 		for name, function := range added {
 			functions[name] = func(*lua.LState) int {
 				x := r.checkNumber(1)
-				if r.charge(steps); math.Abs(x) > maxSmallAngle {
+				if math.Abs(x) > maxSmallAngle {
 					r.charge(largeSteps)
 				}
 				return r.returnNumber(function(x))
 			}
 		}
 	}
-	addFunctions(0, 0, map[string]func(float64) float64{"abs": math.Abs, "ceil": math.Ceil, "floor": math.Floor, "sqrt": math.Sqrt})
-	addFunctions(seriesSteps, 0, map[string]func(float64) float64{"exp": computeExp, "log": computeLog, "log10": computeLog10})
-	addFunctions(seriesSteps, largeAngleSteps, map[string]func(float64) float64{"sin": computeSin, "cos": computeCos, "tan": computeTan})
-	addFunctions(2*seriesSteps, 0, map[string]func(float64) float64{"asin": computeAsin, "acos": computeAcos, "atan": computeAtan})
+	addFunctions(0, map[string]func(float64) float64{
+		"abs": math.Abs, "ceil": math.Ceil, "floor": math.Floor, "sqrt": math.Sqrt, "exp": computeExp, "log": computeLog,
+		"log10": computeLog10, "asin": computeAsin, "acos": computeAcos, "atan": computeAtan,
+	})
+	addFunctions(largeAngleSteps, map[string]func(float64) float64{"sin": computeSin, "cos": computeCos, "tan": computeTan})
 	library := r.newLibrary(functions)
 	library.RawSetString("huge", lua.LNumber(math.Inf(1)))
 	library.RawSetString("pi", lua.LNumber(math.Pi))

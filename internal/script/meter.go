@@ -13,9 +13,9 @@ const (
 	// functionSteps is the cost of a function call, and conversionSteps that of one between a number and a string.
 	functionSteps   = 6
 	conversionSteps = 12
-	// seriesSteps is the cost of a logarithm, an exponential or a sine, and largeAngleSteps that of reducing an angle
-	// above maxSmallAngle.
-	seriesSteps     = 15
+	// powerSteps is the cost of the operator ^ if it needs a logarithm, and largeAngleSteps that of reducing an angle above
+	// maxSmallAngle. The steps of its call pay for a logarithm or a sine in the library.
+	powerSteps      = 8
 	largeAngleSteps = 200
 	// elementSteps is the cost of a new array element or string, and hashEntrySteps that of any other table entry.
 	elementSteps   = 5
@@ -89,7 +89,6 @@ func (r *Runtime) getExtraSteps(current frame, instruction uint32) int {
 	switch opcode := int(instruction >> 26); opcode {
 	case lua.OP_NOP:
 		r.executeArithmetic(current)
-		return 1
 	case lua.OP_LOADNIL:
 		return max(b-a, 0) / valuesPerStep
 	case lua.OP_GETGLOBAL:
@@ -136,9 +135,13 @@ func (r *Runtime) getExtraSteps(current frame, instruction uint32) int {
 	case lua.OP_LT, lua.OP_LE:
 		return getStringLength(r.getOperand(current, b)) / scannedBytesPerStep
 	case lua.OP_CALL, lua.OP_TAILCALL, lua.OP_TFORLOOP:
-		return getCallSteps(r.getOperand(current, a)) + (r.countValues(a, b)+c+r.upvalueCount)/valuesPerStep
+		callee := r.getOperand(current, a)
+		if opcode == lua.OP_TAILCALL {
+			r.checkTailCall(current, callee, r.countValues(a, b))
+		}
+		return getCallSteps(callee) + (r.countVariableValues(a, b)+c+r.upvalueCount)/valuesPerStep
 	case lua.OP_RETURN:
-		return 1 + (r.countValues(a, b)+r.upvalueCount)/valuesPerStep
+		return 1 + (r.countVariableValues(a, b)+r.upvalueCount)/valuesPerStep
 	case lua.OP_CLOSE:
 		return r.upvalueCount / valuesPerStep
 	case lua.OP_CLOSURE:
@@ -150,6 +153,15 @@ func (r *Runtime) getExtraSteps(current frame, instruction uint32) int {
 		return max(current.getArgumentCount(), b) / valuesPerStep
 	}
 	return 0
+}
+
+// checkTailCall ends the call unless the stack has room for the frame of callee above current. The interpreter panics
+// when it reports an overflow in a tail call. valueCount includes callee and its arguments.
+func (r *Runtime) checkTailCall(current frame, callee lua.LValue, valueCount int) {
+	if function, ok := callee.(*lua.LFunction); ok && !function.IsG &&
+		current.getStackSize()+valueCount+int(function.Proto.NumParameters)+int(function.Proto.NumUsedRegisters) > maxStackValues {
+		r.fail("registry overflow: the stack has room for %d values", maxStackValues)
+	}
 }
 
 // executeArithmetic executes the instruction after a NOP. The interpreter has another remainder and another power than
@@ -182,9 +194,9 @@ var arithmeticNames = [...]string{"add", "sub", "mul", "div", "mod", "pow", "unm
 
 func getPowerSteps(x, y float64) int {
 	if y == 2 || isSmallPower(x, y) {
-		return functionSteps
+		return 2
 	}
-	return 2 * seriesSteps
+	return powerSteps
 }
 
 // getOperand returns the register or the constant that an operand of an instruction names.
@@ -203,9 +215,15 @@ func (r *Runtime) countValues(first, count int) int {
 	return count
 }
 
+// countVariableValues is countValues, but 0 for a fixed count, whose values were each paid for by an instruction.
+func (r *Runtime) countVariableValues(first, count int) int {
+	return r.countValues(first, count) - count
+}
+
 func getCallSteps(callee lua.LValue) int {
 	if function, ok := callee.(*lua.LFunction); ok && !function.IsG {
-		steps := functionSteps + int(function.Proto.NumUsedRegisters)/valuesPerStep
+		// The last register is a spare one.
+		steps := functionSteps + int(function.Proto.NumUsedRegisters-1)/valuesPerStep
 		if function.Proto.IsVarArg&lua.VarArgNeedsArg != 0 {
 			steps += tableSteps + firstArraySteps + firstHashSteps
 		}

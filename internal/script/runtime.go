@@ -132,6 +132,15 @@ func (r *Runtime) Run(call Call) *Result {
 
 func (r *Runtime) execute(function *lua.LFunction) {
 	r.meter = meter{remainingSteps: r.call.StepLimit}
+	defer func() {
+		// PCall can panic itself, while it builds the stack trace of an error.
+		if cause := recover(); cause != nil {
+			r.setFailure(fmt.Sprint("interpreter failed: ", cause))
+			r.state = nil
+		}
+		r.result.StepCount += r.call.StepLimit - r.remainingSteps
+		r.call, r.objectNumbers = Call{}, nil
+	}()
 	state := r.state
 	state.Push(state.G.Registry.RawGetInt(1))
 	state.Push(function)
@@ -143,8 +152,6 @@ func (r *Runtime) execute(function *lua.LFunction) {
 		}
 	}
 	restoreStackLimit(state)
-	r.result.StepCount += r.call.StepLimit - r.remainingSteps
-	r.call, r.objectNumbers = Call{}, nil
 }
 
 // runProgram is the outermost function of a call, so that the limits also cover its input and its output.

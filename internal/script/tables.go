@@ -2,6 +2,7 @@ package script
 
 import (
 	"slices"
+	"sort"
 
 	lua "github.com/yuin/gopher-lua"
 )
@@ -130,101 +131,30 @@ func (r *Runtime) removeElement(*lua.LState) int {
 	return r.returnValue(element)
 }
 
+// sortTable needs only linear work for a table that is nearly in order, unlike the quicksort of Lua.
 func (r *Runtime) sortTable(state *lua.LState) int {
-	s := sorter{runtime: r, table: r.checkTable(1), comparator: state.Get(2)}
-	if s.comparator != lua.LNil && s.comparator.Type() != lua.LTFunction {
+	table, comparator := r.checkTable(1), state.Get(2)
+	if comparator != lua.LNil && comparator.Type() != lua.LTFunction {
 		r.failArgument(2, "function")
 	}
-	r.checkWritable(s.table)
-	s.sortRange(1, r.getLength(s.table))
+	r.checkWritable(table)
+	r.charge(r.getLength(table))
+	// The comparator may modify the table.
+	elements := slices.Clone(*getArray(table))
+	sort.Slice(elements, func(i, j int) bool {
+		if comparator == lua.LNil {
+			r.charge(3 + getStringLength(elements[i])/scannedBytesPerStep)
+			return state.LessThan(elements[i], elements[j])
+		}
+		r.charge(functionSteps + getCallSteps(comparator))
+		state.Push(comparator)
+		state.Push(elements[i])
+		state.Push(elements[j])
+		state.Call(2, 1)
+		isLess := lua.LVAsBool(state.Get(-1))
+		state.Pop(1)
+		return isLess
+	})
+	*getArray(table) = elements
 	return 0
-}
-
-// sorter makes the comparisons that the quicksort of Lua 5.1 makes, so equal elements get the same order. The comparator
-// may read and modify the table.
-type sorter struct {
-	runtime    *Runtime
-	table      *lua.LTable
-	comparator lua.LValue
-}
-
-func (s *sorter) isLess(x, y lua.LValue) bool {
-	r, state := s.runtime, s.runtime.state
-	if s.comparator == lua.LNil {
-		r.charge(3 + getStringLength(x)/scannedBytesPerStep)
-		return state.LessThan(x, y)
-	}
-	r.charge(functionSteps + getCallSteps(s.comparator))
-	state.Push(s.comparator)
-	state.Push(x)
-	state.Push(y)
-	state.Call(2, 1)
-	isLess := lua.LVAsBool(state.Get(-1))
-	state.Pop(1)
-	return isLess
-}
-
-func (s *sorter) swapElements(i, j int) {
-	// The comparator may have shortened the table.
-	s.runtime.charge(max(max(i, j)-len(*getArray(s.table)), 0) * elementSteps)
-	first, second := s.table.RawGetInt(i), s.table.RawGetInt(j)
-	s.table.RawSetInt(i, second)
-	s.table.RawSetInt(j, first)
-}
-
-// orderElements swaps the elements i and j if j is less than i, and reports whether it did.
-func (s *sorter) orderElements(i, j int) bool {
-	isLess := s.isLess(s.table.RawGetInt(j), s.table.RawGetInt(i))
-	if isLess {
-		s.swapElements(i, j)
-	}
-	return isLess
-}
-
-func (s *sorter) sortRange(first, last int) {
-	for first < last {
-		if s.orderElements(first, last); last-first == 1 {
-			return
-		}
-		middle := (first + last) / 2
-		if !s.orderElements(first, middle) {
-			s.orderElements(middle, last)
-		}
-		if last-first == 2 {
-			return
-		}
-		// The recursion takes the shorter part, which bounds its depth.
-		if middle = s.partitionRange(first, middle, last); middle-first < last-middle {
-			s.sortRange(first, middle-1)
-			first = middle + 1
-		} else {
-			s.sortRange(middle+1, last)
-			last = middle - 1
-		}
-	}
-}
-
-// partitionRange moves the element middle to its final index, which it returns. The elements first, middle and last are
-// in order.
-func (s *sorter) partitionRange(first, middle, last int) int {
-	pivot := s.table.RawGetInt(middle)
-	s.swapElements(middle, last-1)
-	for low, high := first, last-1; ; s.swapElements(low, high) {
-		for low++; s.isLess(s.table.RawGetInt(low), pivot); low++ {
-			s.checkScanIndex(low, first, last)
-		}
-		for high--; s.isLess(pivot, s.table.RawGetInt(high)); high-- {
-			s.checkScanIndex(high, first, last)
-		}
-		if high < low {
-			s.swapElements(last-1, low)
-			return low
-		}
-	}
-}
-
-func (s *sorter) checkScanIndex(index, first, last int) {
-	if index < first || index > last {
-		s.runtime.fail("invalid order function for table.sort")
-	}
 }

@@ -12,12 +12,11 @@ Found by an independent model-run test, and the rounded sum by a model-run revie
 | `1.0001 ^ 20000`, `math.acos`, `8 ^ (1 / 3)` | Go's `math` loses up to thousands of units in the last place | Double-double arithmetic, rounded once |
 | `tonumber` of `inf`, long texts and 64-bit hexadecimals was nil | Internal limits | `strtod` and `strtoul` of C |
 | Flags of `string.format` | Package `fmt` | `printf` of C |
-| Order of equal elements in `table.sort` | `sort.Slice` | Lua's quicksort |
 | `"\303"` wrapped around | The library's lexer | A syntax error |
 | `seqkv.add` returned a rounded sum | A conversion to float64 | A string from 2^53 |
 
-**Rejected.** An error from `seqkv.add` would end counters above 2^53, which are promised to work. Ending patterns and `%s` at a zero byte, as Lua does, would make existing scripts truncate binary values; the manual excludes such input, so it is documented instead.
+**Rejected.** Lua's quicksort gave ties the order of Redis, but an independent model-run test showed that a sorted leaderboard then reached the step limit at 480 instead of 2,500 entries. The manual leaves that order open, so the change was undone. An error from `seqkv.add` would end counters above 2^53, which are promised to work. Ending patterns and `%s` at a zero byte, as Lua does, would make existing scripts truncate binary values; the manual excludes such input, so it is documented instead.
 
 **Tests.** Those of `internal/script/language_test.go`, `TestGeneratedLibraryCallsEqualValkey` and `TestMathFunctionsAreWithinTwoUnitsOfValkey`.
 
-**Cost.** A logarithm or a sine takes 15 more steps, and a power with a fractional exponent 30. An arithmetic instruction takes 2 steps instead of 1, and an assignment no longer needs a temporary. The ledger of `BenchmarkCall` went from 185 to 175 steps, with no difference in time that a busy machine could show.
+**Cost.** The operator `^` with a large or fractional exponent takes 9 steps instead of 3 or more, and the sine of an angle above 2^20 takes 200 more. An arithmetic instruction is slower but still one step, since higher charges made scripts of the last release exceed the limit (`TestStepLimitAllowsEarlierWork`). So a script of nothing but arithmetic takes about twice as long to reach it.
