@@ -19,4 +19,4 @@ Found by an independent model-run test, and the rounded sum by a model-run revie
 
 **Tests.** Those of `internal/script/language_test.go`, `TestGeneratedLibraryCallsEqualValkey` and `TestMathFunctionsAreWithinTwoUnitsOfValkey`.
 
-**Cost.** The operator `^` with a large or fractional exponent takes 9 steps instead of 3 or more, and the sine of an angle above 2^20 takes 200 more. An arithmetic instruction is slower but still one step, since higher charges made scripts of the last release exceed the limit (`TestStepLimitAllowsEarlierWork`). So a script of nothing but arithmetic takes about twice as long to reach it.
+**Cost.** The operator `^` with a large or fractional exponent takes 9 steps instead of 3 or more, and the sine of an angle above 2^20 takes 200 more. An arithmetic instruction is slower but still one step, since higher charges made scripts of the last release exceed the limit (`TestStepLimitAllowsEarlierWork`). So a script of nothing but arithmetic took 4.7 to 7.7 ms to reach it on a busy machine, against 3.5 to 4.3 ms. The ledger of `BenchmarkCall` has 169 steps instead of 185.
