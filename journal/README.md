@@ -520,3 +520,4 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [`standby start` ignored new addresses and another outcome retention](bugs/standby-start-ignored-settings.md)
 - [A standby that has just started refuses retries after a failover](bugs/young-standby-refuses-retries.md)
 - [The archiver of a standby blocked every erasure after a new copy](bugs/archiver-of-standby-blocked-erasure.md)
+- [A stack overflow in a tail call crashed every sequencer](bugs/script-tail-call-crashed-stores.md)

@@ -29,7 +29,7 @@ func TestLogReplicaMakesTheSummariesOfThePartitionsReplica(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterShape{processCount: 6, partitionCount: 2, hasDedicatedLog: true})
 	for _, process := range c.processes {
-		process.config.Endpoint.SetClusterVersion(wire.ClusterVersion6)
+		process.config.Endpoint.SetClusterVersion(wire.ClusterVersion7)
 	}
 	w := c.startWorkload()
 	w.applyBatches(6)

@@ -141,7 +141,7 @@ func TestSplitterWaitsLongerForEntriesWithMoreStores(t *testing.T) {
 			require.NoError(t, batch.UnmarshalVT(log.batches[0]))
 			batch.Spans[0].Partition = 1
 			log.batches[0] = codec.AppendMessage(nil, &batch)
-			endpoint.SetClusterVersion(wire.ClusterVersion6)
+			endpoint.SetClusterVersion(wire.ClusterVersion7)
 			source := New(t.Context(), endpoint, &fixedCluster{layout: layout}, commitLogHolder{}, Limits{})
 			source.prefetcher.source = &slowLink{interval: test.delay}
 
