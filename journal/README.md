@@ -521,3 +521,4 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [A standby that has just started refuses retries after a failover](bugs/young-standby-refuses-retries.md)
 - [The archiver of a standby blocked every erasure after a new copy](bugs/archiver-of-standby-blocked-erasure.md)
 - [A stack overflow in a tail call crashed every sequencer](bugs/script-tail-call-crashed-stores.md)
+- [A node stayed on a log replica that reached no storage](bugs/node-stayed-on-cut-off-log-replica.md)

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs the examples of the previous release, unchanged but for the endpoint, against a cluster of this
 # checkout: the README's Go program with each release's library, the game server, and the TypeScript client.
+# Usage: scripts/check-previous-examples.sh [COMMIT], where COMMIT replaces the previous release.
 set -euo pipefail
 
 repository=$(cd "$(dirname "$0")/.." && pwd)
@@ -12,7 +13,7 @@ run_with_cluster() { "$repository/scripts/with-dev-cluster.sh" "$work_directory/
 
 cd "$repository"
 go build -o "$work_directory/seqkv" ./cmd/seqkv
-git archive --prefix=previous/ "$(cat scripts/previous-release)" | tar -x -C "$work_directory"
+git archive --prefix=previous/ "${1:-$(cat scripts/previous-release)}" | tar -x -C "$work_directory"
 scripts/print-readme-program.sh "$previous/README.md" > "$work_directory/main.go"
 
 # The working directory selects the library.

@@ -12,3 +12,7 @@ Models noted these while reading the code or in runs under load.
 - An import of tiny values followed by values of 1 kB failed in one of four runs at 750 kB/s, as did that of 90a87b3. It limits the transactions in flight, not their bytes.
 - During an erasure in a SeaweedFS bucket with suspended versioning and delete markers, an archiver logged a gap in one of six runs. Whether the gap was real was not checked.
 - Under faults, one backup failed and some calls of `History` got `INCOMPATIBLE`. Neither was traced.
+- In a cluster with stores of an earlier release, those ignore `Recovery.is_from_storage` and `log_epoch`. After such a forced recovery, one may keep the void batches of a deposed leader.
+- While previous values are recorded, keys that expire in an unavailable shard may block all batches (`machine/previous.go`).
+- A former primary's archiver takes no bases, so its retention may delete nothing until a switch back.
+- A shard move checks the disk reserve only when it begins.

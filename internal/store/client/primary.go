@@ -244,13 +244,18 @@ func (c *Client) returnToPreferred(current *link) {
 
 // leaveSheddingStore tries up to proberCount stores other than preferred if that of current is avoided and has the highest
 // penalty. Such a store may be cut off from its peers, and its penalties then do not show which of them can serve.
+// A replica of a dedicated log has no penalty. It is the last resort, so the node tries the other replicas.
 func (c *Client) leaveSheddingStore(current *link, preferred string) {
 	view := c.GetView()
-	index := slices.Index(view.StoreAddresses, current.address)
-	if !view.IsAvoided || index < 0 || index >= len(view.StorePenalties) || view.StorePenalties[index] < health.MaxPenalty {
+	candidates, index := view.StoreAddresses, slices.Index(view.StoreAddresses, current.address)
+	isShedding := index >= 0 && index < len(view.StorePenalties) && view.StorePenalties[index] >= health.MaxPenalty
+	if index < 0 {
+		candidates, isShedding = view.LogAddresses, slices.Contains(view.LogAddresses, current.address)
+	}
+	if !view.IsAvoided || !isShedding {
 		return
 	}
-	others := slices.DeleteFunc(orderAddresses(view.StoreAddresses, nil, rand.Uint64()), func(address string) bool {
+	others := slices.DeleteFunc(orderAddresses(candidates, nil, rand.Uint64()), func(address string) bool {
 		return address == current.address || address == preferred
 	})
 	for _, address := range others[:min(len(others), proberCount)] {

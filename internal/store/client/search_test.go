@@ -147,3 +147,33 @@ func TestNodeLeavesPreferredStoreOnlyIfThatShedsItsNodes(t *testing.T) {
 		})
 	}
 }
+
+// A replica of a dedicated log takes nodes only while no other store can, so it has no penalty in the view.
+func TestNodeLeavesLogReplicaThatReachesNoStorage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		logAddresses := []string{"log-1", "log-2", "log-3"}
+		var hasFault atomic.Bool
+		client := New(Config{
+			Endpoint: newClusterEndpoint(), Addresses: logAddresses[:1],
+			dial: func(_ context.Context, address, service string) (*wire.Conn, error) {
+				if !slices.Contains(logAddresses, address) {
+					return nil, errors.New("the store passes no barrier")
+				}
+				return dialScriptedStore(address, service, func(conn *wire.Conn, frame wire.Frame) bool {
+					conn.Reply(frame, &pb.View{
+						State: &pb.State{}, StoreAddresses: []string{"storage"}, LogAddresses: logAddresses,
+						IsAvoided: hasFault.Load() && address != "log-3",
+					}, nil)
+					return true
+				}), nil
+			},
+		})
+		require.NoError(t, client.Start(t.Context()))
+		defer client.Close()
+		require.Equal(t, "log-1", client.primary.Load().address)
+		hasFault.Store(true)
+		time.Sleep((rebalanceHeartbeats + 1) * heartbeatInterval)
+		require.Equal(t, "log-3", client.primary.Load().address)
+	})
+}
