@@ -3,7 +3,6 @@
 package test
 
 import (
-	"context"
 	"errors"
 	"os"
 	"strings"
@@ -25,77 +24,70 @@ func replaceDirectories(t *testing.T, stores []*devcluster.Process, suffix strin
 	}
 }
 
-// waitForAppliedCommits returns once every copy has all acknowledged commits, and has made them durable.
-func waitForAppliedCommits(t *testing.T, cluster *harness.Cluster) {
+// restoreDirectories gives stores the directories that replaceDirectories has moved to suffix. It leaves them stopped.
+func restoreDirectories(t *testing.T, stores []*devcluster.Process, suffix string) {
 	t.Helper()
-	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) error {
-		// The backup waits until some copy has applied the commits, and the comparison waits for the others.
-		_, err := cluster.RunCommand(ctx, "backup", "--output", "-", "--stores", strings.Join(cluster.StoreAddresses, ","))
-		if err == nil {
-			_, err = cluster.RunCommand(ctx, "cluster", "compare", "--stores", strings.Join(cluster.StoreAddresses, ","))
-		}
-		return err
-	}))
+	killAll(stores)
+	for _, store := range stores {
+		require.NoError(t, errors.Join(os.RemoveAll(store.DataDirectory), os.Rename(store.DataDirectory+suffix, store.DataDirectory)))
+	}
 }
 
-// runRecoveryOfEmptyLog runs the command that the status of a store with shards prints for three empty replicas.
+// runRecoveryOfEmptyLog forces the recovery of the three replicas of a dedicated log, once each of them and a store with
+// shards know that all are empty.
 func runRecoveryOfEmptyLog(t *testing.T, cluster *harness.Cluster) error {
 	t.Helper()
-	command := waitForStatusMatch(t, cluster, cluster.Stores[3], `cluster recover --stores \S+,\S+,\S+`)
-	_, err := cluster.RunCommand(newTimeoutContext(t, 2*harness.RecoveryTimeout), strings.Fields(command)...)
+	for _, store := range cluster.Stores[:4] {
+		waitForStatusMatch(t, cluster, store, "all replicas of the commit log have empty directories")
+	}
+	_, err := cluster.RunCommand(newTimeoutContext(t, 2*harness.RecoveryTimeout),
+		"cluster", "recover", "--stores", strings.Join(cluster.StoreAddresses[:3], ","))
 	return err
 }
 
-func TestForcedRecoveryWithoutAnyLogContinuesFromStorage(t *testing.T) {
+// A log that the command created again would start a history of which the original directories know nothing.
+func TestLogDirectoriesReturnAfterRefusedRecovery(t *testing.T) {
 	t.Parallel()
+	const remedy = "no log has survived: restore a backup"
 	cluster := startCluster(t, harness.Options{Options: dedicatedLogOptions})
-	replicas, prefixes := cluster.Stores[:3], []string{"first/", "second/"}
-	// The second group must supersede the term of the first.
-	for _, prefix := range prefixes {
-		before := commitKeys(t, cluster, prefix)
-		waitForAppliedCommits(t, cluster)
-		replaceDirectories(t, replicas, "."+prefix[:1])
-		require.NoError(t, runRecoveryOfEmptyLog(t, cluster))
-		require.NoError(t, cluster.WaitForRecovery(t.Context()))
+	replicas, prefixes := cluster.Stores[:3], []string{"before/"}
+	commitKeys(t, cluster, prefixes[0])
+	for _, variant := range []struct {
+		name           string
+		returningCount int
+		restartsShards bool
+	}{
+		{name: "three", returningCount: 3},
+		{name: "two", returningCount: 2},
+		{name: "restart", returningCount: 3, restartsShards: true},
+	} {
+		replaceDirectories(t, replicas, "."+variant.name)
+		err := runRecoveryOfEmptyLog(t, cluster)
+		require.ErrorContains(t, err, "this store has not forced the recovery", variant.name)
+		require.ErrorContains(t, err, remedy, variant.name)
+		waitForStatusMatch(t, cluster, cluster.Stores[3], remedy)
 
-		requireKeyCount(t, cluster, prefix, recoveryKeyCount)
-		require.Greater(t, commitKeys(t, cluster, "after/").Version, before.Version+recoveryKeyCount)
-		resent := newPut(listRecoveryKeys(prefix)[recoveryKeyCount-1], "1")
-		require.Equal(t, before, commitWithID(t, cluster.Clients[0], before.ID, resent))
-	}
-
-	// A replica of the lost group that returns takes no part in the new one.
-	startFromDisk(t, replicas[0], replicas[0].DataDirectory+".f")
-	commitKeys(t, cluster, "last/")
-	replaceDirectories(t, replicas[:1], ".returned")
-	require.NoError(t, cluster.WaitForRecovery(t.Context()))
-	killAll(cluster.Stores)
-	require.NoError(t, cluster.WaitForRecovery(t.Context()))
-	for _, prefix := range append(prefixes, "after/", "last/") {
-		requireKeyCount(t, cluster, prefix, recoveryKeyCount)
+		if variant.restartsShards {
+			killAll(cluster.Stores[3:])
+		}
+		restoreDirectories(t, replicas[:variant.returningCount], "."+variant.name)
+		require.NoError(t, cluster.WaitForRecovery(t.Context()), variant.name)
+		commitKeys(t, cluster, variant.name+"/")
+		prefixes = append(prefixes, variant.name+"/")
+		for _, prefix := range prefixes {
+			requireKeyCount(t, cluster, prefix, recoveryKeyCount)
+		}
 	}
 }
 
-func TestKnownIssueForcedRecoveryWithoutAnyLogNeedsARunningStore(t *testing.T) {
+func TestKnownIssueForcedRecoveryWithoutAnyLogIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{Options: dedicatedLogOptions})
 	commitKeys(t, cluster, "before/")
-	waitForAppliedCommits(t, cluster)
-	killAll(cluster.Stores)
 	replaceDirectories(t, cluster.Stores[:3], ".lost")
-	for _, store := range cluster.Stores[3:] {
-		require.NoError(t, store.Start())
-	}
 	symptom := runRecoveryOfEmptyLog(t, cluster)
 	if symptom != nil {
-		// The refusal has changed nothing, so the directories can still return.
-		require.ErrorContains(t, symptom, "this store has not forced the recovery")
-		killAll(cluster.Stores[:3])
-		for _, store := range cluster.Stores[:3] {
-			require.NoError(t, errors.Join(os.RemoveAll(store.DataDirectory), os.Rename(store.DataDirectory+".lost", store.DataDirectory)))
-		}
-		require.NoError(t, cluster.WaitForRecovery(t.Context()))
+		require.ErrorContains(t, symptom, "no log has survived")
 	}
-	requireKeyCount(t, cluster, "before/", recoveryKeyCount)
-	knownissue.ExpectFailure(t, "recovery-without-log-after-restart", symptom)
+	knownissue.ExpectFailure(t, "recovery-without-any-log", symptom)
 }

@@ -88,7 +88,7 @@ func (b *Backend) serveRecover(conn *wire.Conn, frame wire.Frame) error {
 	if err := conn.AuthorizeAction("cluster recover"); err != nil {
 		return err
 	}
-	if err := b.replicas.RecreateCommitLog(b.ctx, b.fetchNewestState); err != nil {
+	if err := b.replicas.CheckSurvivingLog(b.ctx); err != nil {
 		return err
 	}
 	conn.Reply(frame, nil, b.replicas.ForceRecovery(b.ctx, &request))

@@ -210,23 +210,23 @@ func (a Availability) AreLogReplicasEmpty() bool {
 	return len(live) > 0 && !slices.ContainsFunc(live, func(name string) bool { return a.getRole(name, 0) != consensus.RoleUninitialized })
 }
 
-// describeEmptyLog returns the remedy if AreLogReplicasEmpty, and otherwise "".
-func (a Availability) describeEmptyLog() string {
+// DescribeEmptyLog returns the remedy if AreLogReplicasEmpty, and otherwise "".
+func (a Availability) DescribeEmptyLog() string {
 	if !a.AreLogReplicasEmpty() {
 		return ""
 	}
 	members := a.Topology.Partitions[0].Placement.Members
 	if missing := slices.DeleteFunc(slices.Clone(members), func(name string) bool { return a.Reports[name] != nil }); len(missing) > 0 {
 		return fmt.Sprintf("the running replicas of the commit log are empty, and await stores %q. Start them. "+
-			"If one is lost, start it under its old name and address with an empty --data-dir", missing)
+			"If they are all lost, no log has survived: restore a backup into a new cluster", missing)
 	}
-	return "all replicas of the commit log have empty directories. Restore one of them. If they are lost, restart no other " +
-		"store, and run: seqkv cluster recover --stores " + strings.Join(slices.Sorted(slices.Values(topology.GetAddresses(a.Topology, members))), ",")
+	return "all replicas of the commit log have empty directories. Start them on their original directories. " +
+		"If those are all lost, no log has survived: restore a backup into a new cluster"
 }
 
 // DescribeRemedy returns what a forced recovery waits for, and what partitions need to elect a leader, or "".
 func (a Availability) DescribeRemedy() string {
-	parts := []string{a.describeRecoveryObstacle(), a.describeEmptyLog(), a.describeBlockedPartitions()}
+	parts := []string{a.describeRecoveryObstacle(), a.DescribeEmptyLog(), a.describeBlockedPartitions()}
 	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), ". Also, ")
 }
 

@@ -12,24 +12,18 @@ type bootstrapRequest struct {
 	// different replicas cannot create two.
 	addresses  []string
 	data       []byte
-	term       uint64
 	expiryTick int64
 }
 
 // requestBootstrap has no effect on a replica that knows of a group.
 func (r *replica) requestBootstrap(addresses []string, data []byte) {
-	r.requestBootstrapInTerm(addresses, data, 1)
-}
-
-// requestBootstrapInTerm requires that term is 1, unless this replica has the lowest of addresses.
-func (r *replica) requestBootstrapInTerm(addresses []string, data []byte, term uint64) {
 	state := r.recovery
 	if state == nil || r.getGroupID() != 0 || !slices.Contains(addresses, r.address) {
 		return
 	}
 	addresses = slices.Sorted(slices.Values(addresses))
 	isRepeated := r.now < state.bootstrap.expiryTick && slices.Equal(addresses, state.bootstrap.addresses)
-	state.bootstrap = bootstrapRequest{addresses: addresses, data: data, term: term, expiryTick: r.now + requestTicks}
+	state.bootstrap = bootstrapRequest{addresses: addresses, data: data, expiryTick: r.now + requestTicks}
 	if addresses[0] != r.address {
 		r.send(addresses[0], &logpb.Message{
 			Kind: logpb.Kind_KIND_BOOTSTRAP, Addresses: addresses,
@@ -74,9 +68,9 @@ func (r *replica) evaluateBootstrap() {
 		}
 		membership.Members = append(membership.Members, member)
 	}
-	r.raiseTerm(request.term)
+	r.raiseTerm(1)
 	r.installSnapshot(&logpb.Snapshot{
-		GroupId: r.random.Uint64() | 1, Index: BootstrapIndex, Term: request.term, Membership: membership, Data: request.data,
+		GroupId: r.random.Uint64() | 1, Index: BootstrapIndex, Term: 1, Membership: membership, Data: request.data,
 	})
 	r.startRecovery()
 }
