@@ -222,9 +222,9 @@ func (l *loader) checkFeeds(ctx context.Context) error {
 				"rows: watches of their range would end, and an archive would have a gap until its next base; to accept " +
 				"that, add --interrupt-feeds")
 		} else if slices.ContainsFunc(description.GetReports(), expectsArchiver) {
-			err = txn.ErrInvalidArgument.Withf("an archiver may have been connected within --feed-retention, and the log " +
-				"would not have these rows: its archive would have a gap until its next base; to accept that, add " +
-				"--interrupt-feeds")
+			err = txn.ErrInvalidArgument.Withf("an archiver may have been connected within --feed-retention (a store " +
+				"that has restarted takes an earlier watch for one), and the log would not have these rows: its archive " +
+				"would have a gap until its next base; to accept that, add --interrupt-feeds")
 		}
 		return false, err
 	})
