@@ -27,3 +27,18 @@ No cost is visible. The first run, before the fixes, was overloaded and had 195 
 seqkv bench --nodes 400 --relays 1 --relay-procs 5 --rate 60000 --warmup 3s --duration 8s --skip-scan
 seqkv bench --workload ledger --nodes 400 --relays 8 --players 2000 --rate 100000 --warmup 2s --duration 5s --skip-scan
 ```
+
+## Scripts at the limit of steps
+
+Arithmetic now runs in the hook, so that it follows Lua. `f1e70ea4` and `ce35cdbc` alternated on the same kind of VM, with
+`go test ./internal/script -run '^$' -bench Limits -benchtime 20x` and the `ledger` command above. Cells are in ms.
+
+| Case | `f1e70ea4` | After |
+|---|---|---|
+| `arithmetic` | 2.9, 3.0, 1.6 | **5.5, 6.4, 4.0** |
+| `remainder` | 0.7, 0.8, 0.9 | **4.6, 4.9, 5.0** |
+| `loop` | 1.1, 1.2, 1.2 | 1.5, 1.1, 1.7 |
+| The slowest case | 3.2, 3.3, 3.4 | **5.5, 6.4, 5.0** |
+| p99 of `ledger` | 71, 9.0, 9.2 | 55, 7.7, 7.5 |
+
+So the longest time for which one script holds the serial stage has doubled.
