@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/seqkv/seqkv/internal/pb"
 	"github.com/seqkv/seqkv/internal/txn"
@@ -11,7 +12,7 @@ import (
 )
 
 // ListLostCommits emits the transactions with changes that deposed has and its successor lacks, in version order. An event
-// is valid until emit returns. If the log lacks the earliest ones, it emits the rest and returns txn.ErrHistoryTruncated.
+// is valid until emit returns. If the log lacks some of them, it emits the rest and returns txn.ErrHistoryTruncated.
 func ListLostCommits(ctx context.Context, deposed *Connection, emit func(*txn.Event) error) error {
 	state, err := deposed.FetchState(ctx)
 	if err != nil {
@@ -20,22 +21,55 @@ func ListLostCommits(ctx context.Context, deposed *Connection, emit func(*txn.Ev
 		return txn.ErrInvalidArgument.Withf("the cluster has the role %q, expected \"deposed\"; a former primary gets that "+
 			"once the promoted cluster reaches it", NewStatus(state, 0).Role)
 	}
-	succession := state.Replication.Succession
-	if state.Version <= succession.Version {
-		return nil
-	}
 	successor := &successorLookup{deposed: deposed, state: state}
 	defer successor.close()
-	afterSequence, firstVersion, err := findRetainedLog(ctx, deposed, state)
+	var truncation error
+	for _, lost := range listLostRanges(state) {
+		err := emitLostRange(ctx, successor, lost, emit)
+		if errors.Is(err, txn.ErrHistoryTruncated) && truncation != nil {
+			truncation = txn.ErrHistoryTruncated.Withf("%v, and %v", truncation, err)
+		} else if errors.Is(err, txn.ErrHistoryTruncated) {
+			truncation = err
+		} else if err != nil {
+			return err
+		}
+	}
+	return truncation
+}
+
+// logRange is a part of the log without the batch of a forced recovery, at which every feed ends.
+type logRange struct {
+	afterSequence, afterVersion, lastSequence, lastVersion uint64
+}
+
+// listLostRanges returns the ranges that have versions after the succession in state, oldest first.
+func listLostRanges(state *pb.State) []logRange {
+	succession, lastSequence, lastVersion := state.Replication.Succession, state.Sequence, state.Version
+	var ranges []logRange
+	for recovery := state.Recovery; recovery.GetBaseVersion() > succession.Version; recovery = recovery.Previous {
+		ranges = append(ranges, logRange{recovery.Sequence + 1, recovery.BaseVersion, lastSequence, lastVersion})
+		if recovery.Version < lastVersion {
+			lastSequence, lastVersion = recovery.Sequence, recovery.Version
+		}
+	}
+	ranges = append(ranges, logRange{succession.PredecessorSequence, succession.Version, lastSequence, lastVersion})
+	slices.Reverse(ranges)
+	return slices.DeleteFunc(ranges, func(lost logRange) bool { return lost.lastVersion <= lost.afterVersion })
+}
+
+// emitLostRange is ListLostCommits for one range.
+func emitLostRange(ctx context.Context, successor *successorLookup, lost logRange, emit func(*txn.Event) error) error {
+	deposed := successor.deposed
+	afterSequence, firstVersion, err := findRetainedLog(ctx, deposed, lost)
 	if err != nil {
 		return err
 	}
 	var truncation error
-	if firstVersion > succession.Version+1 {
+	if firstVersion > lost.afterVersion+1 {
 		truncation = txn.ErrHistoryTruncated.Withf("the output lacks versions %d to %d, which the log no longer has; "+
-			"run 'seqkv history --from' on the archive for those", succession.Version+1, firstVersion-1)
+			"run 'seqkv history --from' on the archive for those", lost.afterVersion+1, firstVersion-1)
 	}
-	if afterSequence == state.Sequence {
+	if afterSequence == lost.lastSequence {
 		return truncation
 	}
 	var event txn.Event
@@ -47,13 +81,13 @@ func ListLostCommits(ctx context.Context, deposed *Connection, emit func(*txn.Ev
 		for _, encoded := range changes.Events {
 			if err := event.Decode(encoded); err != nil {
 				return err
-			} else if event.Version <= succession.Version || isRepeated[event.ID] {
+			} else if event.Version <= lost.afterVersion || isRepeated[event.ID] {
 				continue
 			} else if err := emit(&event); err != nil {
 				return err
 			}
 		}
-		if changes.Sequence == state.Sequence {
+		if changes.Sequence == lost.lastSequence {
 			return errLastBatch
 		}
 		return nil
@@ -61,15 +95,15 @@ func ListLostCommits(ctx context.Context, deposed *Connection, emit func(*txn.Ev
 	if errors.Is(err, errLastBatch) {
 		return truncation
 	}
-	return fmt.Errorf("cannot read all commits from version %d to %d: %w", succession.Version+1, state.Version, err)
+	return fmt.Errorf("cannot read all commits from version %d to %d: %w", lost.afterVersion+1, lost.lastVersion, err)
 }
 
-// findRetainedLog returns the lowest sequence from the succession on after which deposed can read its log, and the first
-// version after that. If it has no such batch, the results are state.Sequence and state.Version+1.
-func findRetainedLog(ctx context.Context, deposed *Connection, state *pb.State) (afterSequence, firstVersion uint64, _ error) {
-	afterSequence, firstVersion = state.Sequence, state.Version+1
+// findRetainedLog returns the lowest sequence in lost after which deposed can read its log, and the first
+// version after that. If it has no such batch, the results are lost.lastSequence and lost.lastVersion+1.
+func findRetainedLog(ctx context.Context, deposed *Connection, lost logRange) (afterSequence, firstVersion uint64, _ error) {
+	afterSequence, firstVersion = lost.lastSequence, lost.lastVersion+1
 	// A binary search that first probes its lower bound, which is usually retained.
-	low := state.Replication.Succession.PredecessorSequence
+	low := lost.afterSequence
 	for probe := low; low < afterSequence; probe = low + (afterSequence-low)/2 {
 		err := deposed.Client.FollowChanges(ctx, probe, func(changes *pb.ChangeBatch) error {
 			afterSequence, firstVersion = probe, changes.FirstVersion
