@@ -48,14 +48,17 @@ func (n *Node) RecordPreviousValues(ctx context.Context, owner string, keyRange 
 		return n.store.NewTimeoutError(ctx, nil)
 	}
 	recorded := n.findRecording(request, duration)
-	if recorded == nil {
-		if err := n.sendRecording(ctx, request, duration); err != nil {
-			return err
-		}
-	} else if recorded.PendingUpdateCount == 0 {
+	if recorded != nil && recorded.PendingUpdateCount == 0 {
 		return nil
 	}
-	for ; recorded == nil || recorded.PendingUpdateCount != 0; recorded = n.findRecording(request, duration) {
+	for hasSent := false; recorded == nil || recorded.PendingUpdateCount != 0; recorded = n.findRecording(request, duration) {
+		// Another node may have shortened the range that an earlier view had as pending.
+		if recorded == nil && !hasSent {
+			if err := n.sendRecording(ctx, request, duration); err != nil {
+				return err
+			}
+			hasSent = true
+		}
 		wakeup.Sleep(ctx, timing.TickInterval)
 		if err := n.store.RefreshClock(ctx); err != nil {
 			return err
