@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,8 @@ const (
 	maxQueuedChunks = 32
 	// turnDuration is how long a replay keeps its reader while others wait for one, or while its watch is not read.
 	turnDuration = 2 * time.Second
+	// fullBufferTimeout is how long a replay whose buffer is full keeps its reader while others wait for one.
+	fullBufferTimeout = 100 * time.Millisecond
 	// archiverTimeout is how long the archive may lack a change that the log has dropped: an archiver may be writing it.
 	archiverTimeout = 3 * time.Second
 	// outageTimeout is how long reads of the archive may fail before the watch does.
@@ -36,6 +39,7 @@ var (
 	// errReplayEnded follows the last event that the archive has.
 	errReplayEnded = errors.New("replay has reached the end of the archive")
 	errTurnEnded   = errors.New("turn of the replay has ended")
+	errBufferFull  = fmt.Errorf("%w with a full buffer", errTurnEnded)
 
 	replayCount = metrics.NewGauge("seqkv_archive_watches", "Watches and members of consumers that this node serves from the archive.")
 )
@@ -72,6 +76,8 @@ type replay struct {
 	// chunks is closed after err is set.
 	chunks chan chunk
 	err    error
+	// dequeues has an element after Next has taken a chunk.
+	dequeues chan struct{}
 	// bufferedCount is the number of transactions in chunks and in unread.
 	bufferedCount atomic.Int64
 
@@ -94,7 +100,7 @@ type replay struct {
 func (f *Feed) startReplay(request txn.WatchRequest, reservation *budget.Reservation, truncation error) *replay {
 	r := &replay{
 		feed: f, reservation: reservation, chunks: make(chan chunk, maxQueuedChunks), mark: txn.Event{Version: request.AfterVersion},
-		hasMark:  true,
+		hasMark: true, dequeues: make(chan struct{}, 1),
 		keyRange: txn.Range{Start: request.Start, End: request.End}, previousValues: request.PreviousValues,
 		skippedPartitions: txn.GetSkippedPartitions(request), open: chunk{mark: txn.Event{Version: request.AfterVersion}},
 	}
@@ -118,6 +124,9 @@ func (r *replay) readArchive(truncation error) error {
 		if r.open.mark.Version > version {
 			if err := r.sendChunk(nil); err != nil {
 				return err
+			}
+			if errors.Is(err, errBufferFull) {
+				r.waitForBufferSpace()
 			}
 			progressTime = time.Now()
 		}
@@ -161,8 +170,25 @@ func (r *replay) takeTurn() error {
 		} else if time.Since(startTime) > turnDuration && readers.waiterCount.Load() > 0 {
 			return errTurnEnded
 		}
-		return r.sendChunk(time.After(turnDuration))
+		for waitTime := fullBufferTimeout; ; waitTime += fullBufferTimeout {
+			if err := r.sendChunk(time.After(fullBufferTimeout)); !errors.Is(err, errTurnEnded) || waitTime >= turnDuration {
+				return err
+			} else if readers.waiterCount.Load() > 0 {
+				return errBufferFull
+			}
+		}
 	})
+}
+
+// waitForBufferSpace waits until r.chunks is half empty or r is closed, because each turn fetches its segments again.
+func (r *replay) waitForBufferSpace() {
+	for len(r.chunks) > maxQueuedChunks/2 {
+		select {
+		case <-r.dequeues:
+		case <-r.ctx.Done():
+			return
+		}
+	}
 }
 
 // readHistory is store.Archive.ReadLog, but stops before the commits that a forced recovery has discarded. After a switch, the
@@ -268,6 +294,10 @@ func (r *replay) Next(ctx context.Context) (*txn.Event, error) {
 			}
 			r.unread, r.mark, r.hasMark = txn.NewReader(next.encoded), next.mark, true
 			_ = r.chargeBytes(-len(next.encoded))
+			select {
+			case r.dequeues <- struct{}{}:
+			default:
+			}
 		case <-ctx.Done():
 		case <-r.ctx.Done():
 		}

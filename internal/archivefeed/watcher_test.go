@@ -227,3 +227,20 @@ func TestReplayEndsAtItsMemoryBudget(t *testing.T) {
 		require.ErrorIs(t, err, txn.ErrOverloaded)
 	})
 }
+
+func TestWatchWithAFullBufferYieldsItsReader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lastVersion = 10_000
+		feed := newFeed(t, &fakeCluster{}, lastVersion, lastVersion)
+		var watchers []txn.Watcher
+		for range 2*maxReaders + 1 {
+			w, startTime := openWatch(t.Context(), t, feed, 0), time.Now()
+			_, err := readThrough(t, w, 0, 1)
+			require.NoError(t, err)
+			require.LessOrEqual(t, time.Since(startTime), turnDuration/10)
+			watchers = append(watchers, w)
+		}
+		_, err := readThrough(t, watchers[0], 1, lastVersion)
+		require.NoError(t, err)
+	})
+}

@@ -12,4 +12,4 @@
 
 **Test.** `TestSlowMemberGetsNoErasedChangeFromItsStream`.
 
-**Cost.** A member that catches up reopens its watch every 5 s, and reads its buffer again. The loss of throughput was not measured.
+**Cost.** A member that catches up reopens its watch every 5 s, and reads its buffer again. That [slowed down many members](members-waited-for-archive-readers.md).
