@@ -522,3 +522,6 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [The archiver of a standby blocked every erasure after a new copy](bugs/archiver-of-standby-blocked-erasure.md)
 - [A stack overflow in a tail call crashed every sequencer](bugs/script-tail-call-crashed-stores.md)
 - [A node stayed on a log replica that reached no storage](bugs/node-stayed-on-cut-off-log-replica.md)
+- [`lost-commits` ended at a forced recovery](bugs/lost-commits-ended-at-recovery.md)
+- [Members that were behind waited for the archive's readers](bugs/members-waited-for-archive-readers.md)
+- [A consumer's creation waited for a recording that nobody had requested](bugs/recording-wait-without-request.md)

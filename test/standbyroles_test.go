@@ -106,6 +106,34 @@ func TestStandbyRecoveredToItsFormerRoleIsDeposed(t *testing.T) {
 	require.NotContains(t, string(output), "kept")
 }
 
+// The former primary is recovered from one disk before the promoted cluster has reached it.
+func TestLostCommitsCoverAPromotionAndALaterForcedRecovery(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, devcluster.Options{}, singleStore)
+	p.startStandby()
+	p.waitUntilCaughtUp()
+	// Without the third store, a commit needs the log of the first.
+	killStores(p.standby.Stores[0], p.primary.Stores[2])
+	first := p.openNode("first", p.primary, seqkv.Config{})
+	beforePromotion := requirePut(t, first, "before", "value")
+	require.NoError(t, first.Close())
+	killStores(p.primary.Stores...)
+	p.restartStores(p.standby.Stores...)
+	p.promoteStandby()
+	heal := p.cutLink()
+	p.forceRecovery(p.primary, 1)
+	afterRecovery := requirePut(t, p.openNode("recovered", p.primary, seqkv.Config{}), "after", "value")
+	heal()
+	p.waitForStatus(p.primary, func(status standby.Status) bool { return status.Role == "deposed" })
+	var output []byte
+	require.NoError(t, harness.WaitUntil(t.Context(), func(ctx context.Context) (err error) {
+		output, err = runStandbyCommand(ctx, p.primary, "lost-commits")
+		return err
+	}))
+	require.Contains(t, string(output), beforePromotion.ID.String())
+	require.Contains(t, string(output), afterRecovery.ID.String())
+}
+
 func TestStandbyStartRefusesAnotherOutcomeRetention(t *testing.T) {
 	t.Parallel()
 	options := singleStore

@@ -8,6 +8,6 @@
 
 **Fix.** It reads the range between each two recoveries separately. If the log lacks part of a range, it prints the rest and the later ranges, and fails with an error that names each gap.
 
-**Test.** `TestLostRangesSkipTheBatchesOfForcedRecoveries` covers the choice of ranges. The whole sequence was checked only with the finder's script.
+**Test.** `TestLostRangesSkipTheBatchesOfForcedRecoveries` covers the choice of ranges. `TestLostCommitsCoverAPromotionAndALaterForcedRecovery` fails without the fix.
 
 **Cost.** None on the request path.
