@@ -36,7 +36,8 @@ func compile(source string) (prototype *lua.FunctionProto, err error) {
 // getCompileSteps returns the cost of compile for the slowest source of that length. See BenchmarkCompile.
 func getCompileSteps(source string) int {
 	// Only a numeral with an exponent can cost more than its bytes. Words in strings and comments count too, so the sum
-	// has a limit, which still covers a source full of the slowest numerals.
+	// has a limit, which lets any source wait for the share. Only a source above 6 KB can really cost more.
+	const maxNumeralSteps = 2_600_000
 	numeralSteps := 0
 	for start, end := 0, 0; start < len(source); start = max(end, start+1) {
 		exponentCount, isNumeral := 0, isDecimalDigit(source[start]) || source[start] == '.'
@@ -51,5 +52,5 @@ func getCompileSteps(source string) int {
 			numeralSteps += getParseSteps(source[start:])
 		}
 	}
-	return 2000 + 20*len(source) + min(numeralSteps, len(source)*len(source)/100)
+	return 2000 + 20*len(source) + min(numeralSteps, maxNumeralSteps)
 }

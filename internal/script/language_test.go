@@ -250,6 +250,7 @@ func TestCompileCostOfExponentsIsBounded(t *testing.T) {
 		require.Equal(t, getCompileSteps(strings.Repeat(" ", len(source))), getCompileSteps(source), unit)
 	}
 	require.Greater(t, getCompileSteps(strings.Repeat("5e-324,", 500)), MaxSteps)
+	require.Greater(t, getCompileSteps(strings.Repeat("5e-324,", 100)), MaxSteps)
 	require.Less(t, getCompileSteps(strings.Repeat("5e-324,", 2300)), 3_300_000)
 }
 

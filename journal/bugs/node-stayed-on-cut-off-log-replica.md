@@ -10,6 +10,6 @@ avoided store only by the penalties in its view, which has none for a replica of
 **Fix.** A node on an avoided replica of the log tries the other replicas every 2 s.
 
 **Test.** `TestNodeLeavesLogReplicaThatReachesNoStorage` fails without the fix. On real processes on a busy machine, the longest gap
-was then 5.6, 5.6 and 2.7 s in three runs. So this fault of two machines can still take longer than 5 s.
+was then 5.6, 5.6 and 2.7 s in three runs, and up to 6.7 s in those of an independent model-run test. So this fault of two machines can still take longer than 5 s.
 
 **Cost.** Up to three handshakes every 2 s for a node on such a replica.

@@ -248,7 +248,9 @@ var libraryGrammar = luaGrammar{
 		"log(string.sub(<text>, <index>, <index>))", "log(string.byte(<text>, <index>, <index>))", "log(<text> < <text>)",
 		"local t = <array> table.insert(t, <index>, 8) log(unpack(t, -9, 7))", "local t = <array> log(table.remove(t, <index>)) log(unpack(t))",
 		"log(table.concat(<array>, <text>, <index>, <index>))", "log(unpack(<array>, <index>, <index>))", "log(select(<index>, <values>))",
-		"local t = {<scores>, <scores>} table.sort(t, function(x, y) return x[1] <comparison> y[1] end) for i = 1, #t do log(t[i][1]) end",
+		"local t = {<scores>, <scores>} table.sort(t, function(x, y) return x[1] <comparison> y[1] end) " +
+			"local payloads = {} for i = 1, #t do log(t[i][1]) payloads[i] = t[i][1] .. ':' .. t[i][2] end " +
+			"table.sort(payloads) log(table.concat(payloads, ','))",
 		"local t = {1} t[<unsigned> % 99 + 1] = 2 log(cjson.encode(t))", "log(<function>(<values>))", "log(<function>(<values>))",
 	},
 	"comparison": {"< ", ">"},
