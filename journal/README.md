@@ -526,3 +526,4 @@ One file per bug: who found it, its cause, the fix or the failed attempts, its t
 - [Members that were behind waited for the archive's readers](bugs/members-waited-for-archive-readers.md)
 - [A consumer's creation waited for a recording that nobody had requested](bugs/recording-wait-without-request.md)
 - [Short sources with slow numerals were compiled in the serial stage](bugs/script-numerals-compiled-in-serial-stage.md)
+- [The lease moves repeatedly after a reboot of all stores](bugs/lease-moved-repeatedly-after-reboot.md)
